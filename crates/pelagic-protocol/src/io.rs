@@ -89,6 +89,8 @@ pub enum Input {
     FileAccessStalled(bool),
     /// Polls every admitted peer once. After [`crate::PROBE_TIMEOUT`], the member list shows who answered.
     ProbePeers,
+    /// The same for at most [`crate::PROBE_SAMPLE_SIZE`] random peers, which suffice to show a partition.
+    ProbeSample,
     /// Makes one attempt to get [`Effect::ProveFreshness`] for this nonce, and abandons any other. Attempts beyond a
     /// rate that falls with the committee's size are ignored.
     Challenge(Hash),

@@ -9,6 +9,9 @@ use super::limits::LaneLimits;
 /// The longest delay without demand after a refusal. The peer dials by itself once it starts or admits this node.
 const MAX_IDLE_DELAY: Duration = Duration::from_secs(30);
 
+/// An older failure says nothing about the next attempt. The Background lane may dial a peer only once per epoch.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(120);
+
 /// A rejection costs both sides a handshake, so it counts as this many failures.
 const REJECTION_WEIGHT: u32 = 4;
 
@@ -30,6 +33,10 @@ impl Backoff {
 
     pub(super) fn has_network_failure(&self) -> bool {
         self.has_network_failure
+    }
+
+    pub(super) fn has_recent_failure(&self, now: Instant) -> bool {
+        self.failure_count > 0 && now < self.failed_at + FAILURE_LIFETIME
     }
 
     pub(super) fn is_refused(&self) -> bool {

@@ -1,5 +1,5 @@
 //! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
-//! T1 to T16 that the comments cite.
+//! T1 to T18 that the comments cite.
 //!
 //! Each [`Lane`] has its own `Router`, TCP connections and thread. The protocol thread polls the Certification lane
 //! and its `Datagrams`, so a vote costs no hop between threads; that lane's handshakes run on the listener thread.
@@ -10,6 +10,7 @@ mod datagram;
 mod duplicates;
 mod error;
 mod limits;
+mod message_kind;
 mod metrics;
 mod monitor;
 mod network;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use pelagic_types::delivery::NetworkConditions;
 use pelagic_types::identifiers::PeerId;
@@ -44,6 +46,7 @@ pub use self::datagram::{FIRST_NONCE, ReplayWindow, bind_datagram_socket};
 use self::duplicates::DuplicateDetector;
 pub use self::duplicates::{DuplicateReport, wait_for_duplicate};
 use self::limits::{RateLimiter, get_limits};
+use self::message_kind::wrap_background_message;
 pub use self::metrics::{TransportMetrics, register_metric};
 pub use self::monitor::{PeerMonitor, PeerReport};
 use self::network::Network;
@@ -56,6 +59,7 @@ pub use self::session::announcement::Version;
 pub use self::session::handshake::{ChainState, Credentials};
 pub use self::session::noise::{KeyPair, create_noise_builder};
 use self::slowdown::Slowdown;
+use self::stream::dial_gate::DialGate;
 use self::stream::lane::LaneContext;
 pub use self::stream::listener::accept_connection;
 use self::stream::router::Router;
@@ -138,6 +142,7 @@ type OutgoingMessage = (Vec<PeerId>, Arc<[u8]>);
 /// The protocol thread's handle to both lanes.
 pub struct Transport {
     datagrams: Datagrams,
+    admitted_peers: HashSet<PeerId>,
     certification: Arc<Router>,
     background: Arc<Router>,
     background_commands: mpsc::UnboundedSender<Vec<BackgroundCommand>>,
@@ -184,6 +189,8 @@ impl Transport {
                 own_address: own_address.clone(),
                 is_stalled: is_stalled.clone(),
                 stream_rate: AtomicU32::new(0),
+                admitted_count: AtomicU32::new(0),
+                dial_gate: DialGate::new(config.max_round_trip),
                 runtime: runtime.clone(),
                 handshake_runtime: handshake_runtime.clone(),
                 inbox: sender,
@@ -236,6 +243,7 @@ impl Transport {
             )),
             max_pending_handshakes: config.socket_limits.pending_handshakes,
             datagrams,
+            admitted_peers: HashSet::default(),
             certification,
             background,
             background_commands,
@@ -316,6 +324,7 @@ impl Transport {
     /// Replaces the admitted peers.
     pub fn set_peers(&mut self, mut peers: Vec<(PeerId, String)>) {
         self.monitor.override_addresses(&mut peers);
+        self.admitted_peers = peers.iter().map(|(id, _)| *id).collect();
         self.certification.set_peers(&peers);
         self.unflushed_commands.push(BackgroundCommand::SetPeers(peers));
     }
@@ -347,14 +356,24 @@ impl Transport {
                 Some(messages) => messages.push((recipients, payload)),
                 None => self.datagrams.send_message(recipients, payload),
             },
-            Lane::Background if self.command_bytes.load(Ordering::Relaxed) > MAX_COMMAND_BYTES => {
-                self.metrics.get_lane(lane).dropped_messages.inc_by(recipients.len() as u64);
-            }
-            Lane::Background => {
-                self.datagrams.record_background_traffic(recipients.len());
-                self.command_bytes.fetch_add(size, Ordering::Relaxed);
-                self.unflushed_commands.push(BackgroundCommand::Send { recipients, payload });
-            }
+            Lane::Background => self.send_background_message(recipients, payload),
+        }
+    }
+
+    fn send_background_message(&mut self, mut recipients: Vec<PeerId>, payload: Arc<[u8]>) {
+        self.datagrams.record_background_traffic(recipients.len());
+        // T18. Only the Background thread waits for the check of T5.
+        if let Some(wrapped) = wrap_background_message(&payload)
+            && !self.monitor.get_own_address().awaits_check()
+        {
+            let admitted = recipients.extract_if(.., |peer| self.admitted_peers.contains(peer)).collect();
+            self.datagrams.send_message(admitted, wrapped.into());
+        }
+        if self.command_bytes.load(Ordering::Relaxed) > MAX_COMMAND_BYTES {
+            self.metrics.get_lane(Lane::Background).dropped_messages.inc_by(recipients.len() as u64);
+        } else if !recipients.is_empty() {
+            self.command_bytes.fetch_add(payload.len(), Ordering::Relaxed);
+            self.unflushed_commands.push(BackgroundCommand::Send { recipients, payload });
         }
     }
 

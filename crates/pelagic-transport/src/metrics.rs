@@ -6,6 +6,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::message_kind::KIND_NAMES;
+
+/// By their index in [`KIND_NAMES`].
+type MessageCounters = [Counter; KIND_NAMES.len()];
 type Label = [(&'static str, &'static str); 1];
 
 /// Everything that the transport counts.
@@ -25,11 +29,14 @@ pub(crate) struct LaneMetrics {
     pub(crate) throttled_reads: Counter,
     pub(crate) invalid_frames: Counter,
     pub(crate) refused_connections: Counter,
+    pub(crate) dials: Counter,
     pub(crate) failed_dials: Counter,
     pub(crate) stalled_connections: Counter,
     pub(crate) connected_peers: Gauge,
     pub(crate) stream_peers: Gauge,
     pub(crate) connected_non_members: Gauge,
+    /// Those on the streams of both lanes.
+    pub(crate) messages: MessageCounters,
 }
 
 /// The counters of the UDP socket. Its bytes count toward the Certification lane.
@@ -43,6 +50,8 @@ pub(crate) struct DatagramMetrics {
     pub(crate) overflowed: Counter,
     pub(crate) refused: Counter,
     pub(crate) confirmed_peers: Gauge,
+    pub(crate) messages: MessageCounters,
+    pub(crate) repeated_messages: Counter,
 }
 
 impl TransportMetrics {
@@ -51,6 +60,12 @@ impl TransportMetrics {
         let help = "Handshakes of another process that has this identity, here or with a peer";
         let duplicate_handshakes =
             register_metric(registry, "duplicate_handshakes", help, Counter::default());
+        let help = "Messages sent to peers, once per recipient";
+        let family = Family::<[(&str, &str); 2], Counter>::default();
+        let messages = register_metric(registry, "peer_sent_messages", help, family);
+        let [stream_messages, datagram_messages] = ["tcp", "udp"].map(|medium| {
+            KIND_NAMES.map(|kind| messages.get_or_create(&[("medium", medium), ("kind", kind)]).clone())
+        });
         let help = "1 if the kernel supports TCP_RTO_MIN_US";
         Self {
             has_short_retransmission_timeout: register_metric(
@@ -60,8 +75,8 @@ impl TransportMetrics {
                 Gauge::default(),
             ),
             duplicate_handshakes,
-            lanes: register_lanes(registry),
-            datagrams: register_datagrams(registry),
+            lanes: register_lanes(registry, &stream_messages),
+            datagrams: register_datagrams(registry, datagram_messages),
         }
     }
 
@@ -80,10 +95,11 @@ fn select_label<M: Clone + Default>(family: &Family<Label, M>, key: &'static str
     family.get_or_create(&[(key, value)]).clone()
 }
 
-fn register_datagrams(registry: &mut Registry) -> DatagramMetrics {
-    let [sent, received] = [
+fn register_datagrams(registry: &mut Registry, messages: MessageCounters) -> DatagramMetrics {
+    let [sent, received, repeated_messages] = [
         ("datagrams_sent", "Datagrams passed to the kernel"),
         ("datagrams_received", "Datagrams that were authentic and new"),
+        ("peer_repeated_messages", "Messages sent in datagrams again for lack of an acknowledgement"),
     ]
     .map(|(name, help)| register_metric(registry, name, help, Counter::default()));
     let help = "Datagrams that this host discarded";
@@ -103,10 +119,12 @@ fn register_datagrams(registry: &mut Registry) -> DatagramMetrics {
         overflowed,
         refused,
         confirmed_peers,
+        messages,
+        repeated_messages,
     }
 }
 
-fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
+fn register_lanes(registry: &mut Registry, messages: &MessageCounters) -> [LaneMetrics; 2] {
     let counters = [
         ("peer_sent_bytes", "Bytes sent to peers after the handshake"),
         ("peer_received_bytes", "Bytes received from peers after the handshake"),
@@ -114,6 +132,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
         ("peer_throttled_reads", "Reads delayed by a peer's rate limit"),
         ("peer_invalid_frames", "Connections closed for a malformed or oversized frame"),
         ("peer_refused_connections", "Incoming connections that failed the handshake or were not admitted"),
+        ("peer_dials", "Attempts to connect to an admitted peer"),
         ("peer_failed_dials", "Failed attempts to connect to a peer"),
         ("peer_stalled_connections", "Background connections reset because their data stayed unacknowledged"),
     ]
@@ -132,6 +151,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             throttled_reads,
             invalid_frames,
             refused_connections,
+            dials,
             failed_dials,
             stalled_connections,
         ] = counters.each_ref().map(|family| select_label(family, "lane", lane));
@@ -144,6 +164,8 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             throttled_reads,
             invalid_frames,
             refused_connections,
+            messages: messages.clone(),
+            dials,
             failed_dials,
             stalled_connections,
             connected_peers,

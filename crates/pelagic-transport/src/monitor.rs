@@ -38,7 +38,7 @@ pub struct PeerReport {
     pub id: PeerId,
     /// The address that this node dials.
     pub address: String,
-    /// Whether it has a stream, or a session that has outlived one.
+    /// Whether it has a stream, or a session that has outlived one and answers probes.
     pub is_connected: bool,
     /// Whether datagrams work in both directions.
     pub uses_datagrams: bool,
@@ -92,6 +92,7 @@ impl PeerMonitor {
     /// Returns the admitted peers, in any order. During shutdown there are none.
     pub async fn list_peers(&self) -> Vec<PeerReport> {
         let (router, datagram_peers) = (self.router.clone(), self.datagram_peers.clone());
+        let responsive_peers = self.list_responsive_peers();
         let task = self.router.context.handshake_runtime.spawn(async move {
             let datagram_peers = datagram_peers.list_peers();
             router.access_table(|table| {
@@ -99,7 +100,8 @@ impl PeerMonitor {
                     Some(PeerReport {
                         id: *id,
                         address: peer.get_address()?.text.clone(),
-                        is_connected: peer.get_connection().is_some() || peer.get_suspended().is_some(),
+                        is_connected: peer.get_connection().is_some()
+                            || peer.get_suspended().is_some() && responsive_peers.contains(id),
                         uses_datagrams: datagram_peers.contains(id),
                         announcement: peer.announcement.clone(),
                     })
@@ -115,13 +117,16 @@ impl PeerMonitor {
         self.background.context.seed_announcements.lock().values().cloned().collect()
     }
 
-    /// Returns how many admitted peers have a connection on either lane, and how many of `members` do.
+    /// Returns how many admitted peers have a stream on either lane or a session that answers probes, and how many of `members` do.
     pub fn count_connected_peers(&self, members: &[PeerId]) -> (usize, usize) {
-        let [certification, background] =
-            [&self.router.context.connected_peers, &self.background.context.connected_peers]
-                .map(|peers| peers.list_peers());
-        let is_connected = |peer: &&PeerId| certification.contains(peer) || background.contains(peer);
-        (certification.union(&background).count(), members.iter().filter(is_connected).count())
+        let sets = [
+            &self.router.context.stream_peers,
+            &self.background.context.stream_peers,
+            &self.responsive_peers,
+        ];
+        let mut peers = HashSet::default();
+        sets.iter().for_each(|set| peers.extend(set.list_peers().iter().copied()));
+        (peers.len(), members.iter().filter(|peer| peers.contains(*peer)).count())
     }
 
     /// Returns the peers that have a Certification connection, and have left no probe unanswered.

@@ -58,6 +58,8 @@ pub(crate) enum Action<C> {
     ReportLoss,
     /// End the session that had outlived its stream.
     EndSession(SessionId),
+    /// Tell that session that its stream stays closed, and that the messages for it are lost.
+    ReturnToIdle(SessionId),
 }
 
 /// How to dial a peer.
@@ -86,7 +88,7 @@ pub(crate) struct Peer<C> {
     address: Option<Arc<Address>>,
     /// At most one per direction.
     connections: Vec<ConnectionEntry<C>>,
-    /// The session whose stream was closed for being idle. It lasts until the next connection, or a failed dial (T14).
+    /// The session whose stream was closed for being idle. It lasts until the next connection, or a refused dial (T14).
     suspended: Option<RemoteProcess>,
     last_queued: Option<Instant>,
     backoff: Backoff,
@@ -364,6 +366,14 @@ impl<C> PeerTable<C> {
     }
 
     pub(super) fn record_dial_failure(&mut self, now: Instant, id: PeerId, error: &TransportError) {
+        // A paused or disconnected peer keeps its session, so its return costs no handshake, and its absence no further dial.
+        if error.is_network_failure()
+            && let Some(peer) = self.peers.get_mut(&id)
+            && let Some(RemoteProcess { session_id, .. }) = peer.suspended
+        {
+            self.dropped_count += peer.queue.drop_expired(now, Duration::ZERO);
+            return self.actions.push_back((id, Action::ReturnToIdle(session_id)));
+        }
         self.end_suspended(id);
         if let Some(peer) = self.peers.get_mut(&id) {
             match error {

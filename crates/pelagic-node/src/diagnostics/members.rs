@@ -4,11 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Input, MemberReport, PROBE_TIMEOUT, PeerId};
+use pelagic_protocol::{Input, MemberReport, PROBE_SAMPLE_SIZE, PROBE_TIMEOUT, PeerId};
 use pelagic_transport::{Credentials, PeerMonitor};
 use serde::Serialize;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::runtime::commands::{DriverHandle, Stopped};
 use crate::runtime::peer_checks::{AnnouncementCounts, count_announcements};
@@ -36,12 +36,23 @@ pub(super) struct Member {
     path: Option<&'static str>,
 }
 
+/// What the last probe has shown.
+#[derive(Clone, Copy)]
+pub(super) struct Reachability {
+    /// Of the members that answer, with this one.
+    pub(super) count: usize,
+    /// See [`pelagic_protocol::MemberList::is_partitioned`].
+    pub(super) is_partitioned: bool,
+}
+
 pub(crate) struct MemberProber {
     driver: DriverHandle,
     monitor: Arc<PeerMonitor>,
     credentials: Arc<Credentials>,
     /// The start of the last probe, and its result once a caller has awaited it.
     last_probe: Mutex<Option<(Instant, Option<Arc<Members>>)>>,
+    /// The start of the last probe of a sample, and whether it has shown a partition.
+    last_sample: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Members {
@@ -56,7 +67,7 @@ impl MemberProber {
         monitor: Arc<PeerMonitor>,
         credentials: Arc<Credentials>,
     ) -> Self {
-        Self { driver, monitor, credentials, last_probe: Mutex::default() }
+        Self { driver, monitor, credentials, last_probe: Mutex::default(), last_sample: Mutex::default() }
     }
 
     /// Returns the result of a recent probe, or of a new one after [`PROBE_TIMEOUT`].
@@ -76,6 +87,35 @@ impl MemberProber {
         }
         sleep_until(*started_at + PROBE_TIMEOUT).await;
         Ok(result.insert(Arc::new(self.describe_members().await?)).clone())
+    }
+
+    /// Probes the members for a node that has had no final height for a while. All validators do so together, so in a large
+    /// committee each asks only a sample.
+    pub(super) async fn check_reachability(&self, members: &[PeerId]) -> Result<Reachability, Stopped> {
+        if members.len() <= PROBE_SAMPLE_SIZE {
+            let members = self.list_members().await?;
+            return Ok(Reachability {
+                count: members.count_reachable(),
+                is_partitioned: members.is_partitioned,
+            });
+        }
+        let mut last_sample = self.last_sample.lock().await;
+        let is_partitioned = match *last_sample {
+            Some((started_at, is_partitioned)) if started_at.elapsed() < PROBE_INTERVAL => is_partitioned,
+            _ => {
+                // The protocol follows one probe at a time.
+                let (mut last_probe, started_at) = (self.last_probe.lock().await, Instant::now());
+                last_probe.take_if(|(_, result)| result.is_none());
+                self.driver.deliver_input(Input::ProbeSample);
+                self.driver.get_status().await?;
+                sleep(PROBE_TIMEOUT).await;
+                last_sample.insert((started_at, self.driver.list_members().await?.is_partitioned)).1
+            }
+        };
+        let (responsive_peers, own_id) =
+            (self.monitor.list_responsive_peers(), self.credentials.get_peer_id());
+        let count = members.iter().filter(|peer| **peer == own_id || responsive_peers.contains(peer)).count();
+        Ok(Reachability { count, is_partitioned })
     }
 
     /// Compares this node's announcement with those of `members`, and with those of the seeds.

@@ -82,7 +82,9 @@ impl Recovery {
         let interval = match self.stage {
             Stage::Successors { duration } | Stage::Remaining { duration } => duration,
             Stage::Background => {
-                context.config.poll_interval * (self.poll_count + 1).min(MAX_INTERVAL_MULTIPLE)
+                let duration = context.config.connection_delay_per_member * admitted.len() as u32;
+                let multiple = (self.poll_count + 1).min(MAX_INTERVAL_MULTIPLE);
+                context.config.poll_interval.max(duration) * multiple
             }
         };
         if context.poll_interval(Timer::Control, &mut self.poll_at, interval) {

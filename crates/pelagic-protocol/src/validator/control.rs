@@ -9,6 +9,7 @@ use super::pace::{describe_progress, update_pace};
 use super::readiness::ReadinessView;
 use super::sharings::{enable_refreshed_sharing, select_exclusive_sharing};
 use crate::replica::{ControlState, SigningPreferences};
+use crate::sync::AwaitedAnswers;
 use crate::timer::Timer;
 
 impl Validator {
@@ -68,9 +69,14 @@ impl Validator {
         self.readiness.follow_progress(&self.context, &mut self.replica);
         self.readiness.observe_archive(&self.context, &self.replica, &self.peers);
         self.update_claim();
-        let is_leaving = self.membership.awaits_successors(&self.borrow_membership_view());
-        self.peers
-            .send_heartbeats(&mut self.context, is_leaving || self.readiness.needs_answers(&self.replica));
+        let awaited = if self.membership.awaits_successors(&self.borrow_membership_view()) {
+            AwaitedAnswers::All
+        } else if self.readiness.needs_answers(&self.replica) {
+            AwaitedAnswers::First
+        } else {
+            AwaitedAnswers::None
+        };
+        self.peers.send_heartbeats(&mut self.context, awaited);
     }
 
     fn update_signing_preferences(&mut self) {

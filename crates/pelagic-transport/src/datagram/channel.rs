@@ -1,7 +1,7 @@
 //! Acknowledged delivery in datagrams, for the messages of a stream that was closed for being idle (T14). It does no I/O.
 //!
-//! Each peer has one message in flight, which keeps their order. Its parts are frames: [`TAG`], a little-endian `u32`
-//! identifier, the part's index, the number of parts, and the bytes.
+//! Each peer has one message in flight, which keeps their order and bounds the load on a slow peer. Its parts are frames:
+//! [`TAG`], a little-endian `u32` identifier, the part's index, the number of parts, and the bytes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,19 +17,29 @@ use super::control::Control;
 
 const TAG: u8 = 0xe4;
 const HEADER_SIZE: usize = 7;
-/// The wait for an acknowledgement. It doubles with each attempt.
-const MIN_TIMEOUT: Duration = Duration::from_millis(450);
-/// After these, the stream is opened.
+const PART_SIZE: usize = MAX_DATAGRAM_MESSAGE_SIZE - HEADER_SIZE;
+/// The wait for an acknowledgement doubles with each attempt, up to this.
+const MAX_TIMEOUT: Duration = Duration::from_secs(15);
+/// After these, the message needs the stream.
 const MAX_ATTEMPT_COUNT: u32 = 4;
-/// A longer queue needs the stream's throughput.
+/// The messages that wait for one peer.
 const MAX_QUEUE_LENGTH: usize = 8;
+
+/// A message whose acknowledgement is overdue.
+pub(super) struct OverdueMessage {
+    pub(super) peer: PeerId,
+    pub(super) part_count: usize,
+    /// Whether it has had [`MAX_ATTEMPT_COUNT`] attempts.
+    pub(super) needs_stream: bool,
+}
 
 /// The messages for one peer. The first is in flight.
 struct Transfer {
     messages: VecDeque<Arc<[u8]>>,
     id: u32,
     attempt_count: u32,
-    deadline: Instant,
+    started_at: Instant,
+    attempted_at: Instant,
 }
 
 /// The first parts of a message.
@@ -39,7 +49,15 @@ struct Assembly {
     bytes: Vec<u8>,
 }
 
+/// What the last transfers with one peer have shown.
 #[derive(Default)]
+struct PeerHistory {
+    /// From the first attempt of the last message to its acknowledgement.
+    round_trip: Duration,
+    /// Of the last message from the peer. A repetition of it is only acknowledged, since it would cause another answer.
+    delivered_id: Option<u32>,
+}
+
 pub(super) struct Channel {
     /// What to send in datagrams, with the recipients. The owner drains it.
     pub(super) frames: Vec<(PeerId, Arc<[u8]>)>,
@@ -47,33 +65,53 @@ pub(super) struct Channel {
     pub(super) stream_messages: Vec<(PeerId, Arc<[u8]>)>,
     transfers: HashMap<PeerId, Transfer>,
     assemblies: HashMap<PeerId, Assembly>,
+    histories: HashMap<PeerId, PeerHistory>,
     next_id: u32,
 }
 
 impl Channel {
+    /// `first_id` should be random, so that no message is taken for the last one of an earlier process.
+    pub(super) fn new(first_id: u32) -> Self {
+        let (frames, stream_messages, transfers, assemblies, histories) = Default::default();
+        Self { frames, stream_messages, transfers, assemblies, histories, next_id: first_id }
+    }
+
     pub(super) fn is_frame(message: &[u8]) -> bool {
         message.first() == Some(&TAG)
     }
 
-    pub(super) fn send_message(&mut self, now: Instant, peer: PeerId, message: Arc<[u8]>) {
-        match self.transfers.get_mut(&peer) {
-            Some(transfer) => {
-                transfer.messages.push_back(message);
-                if transfer.messages.len() > MAX_QUEUE_LENGTH {
-                    self.move_to_stream(peer);
-                }
-            }
-            None => self.start_transfer(now, peer, [message].into()),
-        }
+    /// Returns the start of the message of which `frame` is the first part.
+    pub(super) fn find_message_start(frame: &[u8]) -> Option<&[u8]> {
+        let (header, part) = frame.split_first_chunk::<HEADER_SIZE>()?;
+        matches!(header, [TAG, .., 0, _]).then_some(part)
     }
 
-    pub(super) fn handle_acknowledgement(&mut self, now: Instant, peer: PeerId, id: u32) {
-        if self.transfers.get(&peer).is_some_and(|transfer| transfer.id == id)
-            && let Some(Transfer { mut messages, .. }) = self.transfers.remove(&peer)
-        {
+    /// Queues `message`, unless it equals the last one that waits. Returns whether the queue is within its limit.
+    pub(super) fn send_message(&mut self, now: Instant, peer: PeerId, message: Arc<[u8]>) -> bool {
+        let Some(Transfer { messages, .. }) = self.transfers.get_mut(&peer) else {
+            self.start_transfer(now, peer, [message].into());
+            return true;
+        };
+        if messages.back() != Some(&message) {
+            messages.push_back(message);
+        }
+        messages.len() <= MAX_QUEUE_LENGTH
+    }
+
+    /// Drops the oldest message for `peer` that is not in flight.
+    pub(super) fn drop_oldest(&mut self, peer: PeerId) {
+        self.transfers.get_mut(&peer).and_then(|transfer| transfer.messages.remove(1));
+    }
+
+    /// Returns whether `id` is that of the message in flight.
+    pub(super) fn handle_acknowledgement(&mut self, now: Instant, peer: PeerId, id: u32) -> bool {
+        let is_awaited = self.transfers.get(&peer).is_some_and(|transfer| transfer.id == id);
+        if is_awaited && let Some(Transfer { mut messages, started_at, .. }) = self.transfers.remove(&peer) {
+            self.histories.entry(peer).or_default().round_trip = now - started_at;
             messages.pop_front();
             self.start_transfer(now, peer, messages);
         }
+        is_awaited
     }
 
     /// Returns the message that `frame` completes. A part out of order is dropped, since the next attempt repeats all.
@@ -92,19 +130,29 @@ impl Channel {
             return None;
         }
         self.frames.push((peer, Control::Acknowledgement { id }.encode().into()));
-        Some(bytes)
+        (self.histories.entry(peer).or_default().delivered_id.replace(id) != Some(id)).then_some(bytes)
     }
 
-    /// Repeats the messages that were not acknowledged in time.
-    pub(super) fn poll_timeouts(&mut self, now: Instant) {
-        let mut failed_peers = Vec::new();
-        for (peer, transfer) in self.transfers.iter_mut().filter(|(_, transfer)| now >= transfer.deadline) {
-            match transfer.attempt_count {
-                MAX_ATTEMPT_COUNT => failed_peers.push(*peer),
-                _ => transfer.start_attempt(now, *peer, &mut self.frames),
-            }
+    /// Returns the messages that were not acknowledged in time. A first attempt has `min_timeout`, or twice the peer's last
+    /// round trip up to four times that.
+    pub(super) fn list_overdue(&self, now: Instant, min_timeout: Duration) -> Vec<OverdueMessage> {
+        let overdue = self.transfers.iter().filter(|(peer, transfer)| {
+            let round_trip = self.histories.get(peer).map_or(Duration::ZERO, |history| history.round_trip);
+            let timeout = (2 * round_trip).clamp(min_timeout, 4 * min_timeout);
+            now >= transfer.attempted_at
+                + MAX_TIMEOUT.min(timeout * (1 << (transfer.attempt_count - 1).min(8)))
+        });
+        Vec::from_iter(overdue.map(|(peer, transfer)| OverdueMessage {
+            peer: *peer,
+            part_count: transfer.messages[0].len().div_ceil(PART_SIZE),
+            needs_stream: transfer.attempt_count >= MAX_ATTEMPT_COUNT,
+        }))
+    }
+
+    pub(super) fn repeat_message(&mut self, now: Instant, peer: PeerId) {
+        if let Some(transfer) = self.transfers.get_mut(&peer) {
+            transfer.start_attempt(now, peer, &mut self.frames);
         }
-        failed_peers.into_iter().for_each(|peer| self.move_to_stream(peer));
     }
 
     /// Gives up the unacknowledged messages for `peer`.
@@ -113,14 +161,18 @@ impl Channel {
         self.stream_messages.extend(messages.map(|message| (peer, message)));
     }
 
-    pub(super) fn drop_assembly(&mut self, peer: PeerId) {
+    /// Follows the start or the end of a session.
+    pub(super) fn reset_peer(&mut self, peer: PeerId) {
         self.assemblies.remove(&peer);
+        self.histories.remove(&peer);
+        self.move_to_stream(peer);
     }
 
     fn start_transfer(&mut self, now: Instant, peer: PeerId, messages: VecDeque<Arc<[u8]>>) {
         if !messages.is_empty() {
             self.next_id = self.next_id.wrapping_add(1);
-            let mut transfer = Transfer { messages, id: self.next_id, attempt_count: 0, deadline: now };
+            let mut transfer =
+                Transfer { messages, id: self.next_id, attempt_count: 0, started_at: now, attempted_at: now };
             transfer.start_attempt(now, peer, &mut self.frames);
             self.transfers.insert(peer, transfer);
         }
@@ -129,9 +181,8 @@ impl Channel {
 
 impl Transfer {
     fn start_attempt(&mut self, now: Instant, peer: PeerId, frames: &mut Vec<(PeerId, Arc<[u8]>)>) {
-        self.deadline = now + MIN_TIMEOUT * (1 << self.attempt_count);
-        self.attempt_count += 1;
-        let parts = self.messages[0].chunks(MAX_DATAGRAM_MESSAGE_SIZE - HEADER_SIZE);
+        (self.attempted_at, self.attempt_count) = (now, self.attempt_count.saturating_add(1));
+        let parts = self.messages[0].chunks(PART_SIZE);
         let part_count = parts.len() as u8;
         frames.extend(parts.zip(0..).map(|(part, index)| {
             (peer, [&[TAG][..], &self.id.to_le_bytes(), &[index, part_count], part].concat().into())

@@ -36,6 +36,11 @@ impl Control {
         borsh::to_vec(&self).expect("writing to a Vec is infallible")
     }
 
+    /// Returns whether `message` is a probe or its answer, neither of which keeps a stream open (T14).
+    pub(crate) fn is_probing(message: &[u8]) -> bool {
+        matches!(Self::decode(message), Some(Self::Probe { .. } | Self::Answer { .. }))
+    }
+
     /// Returns `None` for a message of the protocol.
     pub(crate) fn decode(message: &[u8]) -> Option<Self> {
         matches!(message, [0xf0..=0xff, ..]).then(|| borsh::from_slice(message).ok()).flatten()

@@ -1,10 +1,9 @@
-//! Chooses the medium of each Certification message, and probes the paths. It does no I/O and reads no clock.
+//! Chooses the medium of each Certification message. [`super::probing`] has its other half. It does no I/O and reads no clock.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use pelagic_types::delivery::NetworkConditions;
@@ -14,26 +13,20 @@ use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 
-use super::channel::Channel;
+use super::answers::Answers;
+use super::budget::{Budget, Reaction};
+use super::channel::{Channel, OverdueMessage};
 use super::compression::{CompressedMessage, Compressor};
 use super::control::Control;
 use super::link::{Link, StreamState};
 use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_PLAINTEXT_SIZE, PacketCodec, Rejection, SessionId, read_session_id};
-use super::path::{COMPARISON_INTERVAL, Medium, Path};
-use super::probe_load::ProbeLoad;
+use super::path::{Medium, Path};
 use super::responsiveness::Responsiveness;
-use super::sweep::{PROBES_PER_FAILURE, Sweep};
+use super::sweep::Sweep;
 use crate::TransportEvent;
-
-/// A later answer is from a process that was paused, and says nothing about a queue.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
-/// The least time between two reports of a silent peer that this validator sends, and between two that it heeds from one
-/// sender. The latter is shorter, so that jitter discards none. `f` peers thus add at most `f` probes in that time.
-const REPORT_INTERVALS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(12));
-/// The idle streams that one tick opens after datagrams have failed altogether: those of 1,000 members in 2 s.
-const OUTAGE_OPENING_COUNT: usize = 128;
+use crate::message_kind::{KIND_NAMES, classify_message, create_message_event};
 
 /// What a connection of the Certification lane tells the endpoint.
 pub(crate) enum StreamEvent {
@@ -42,6 +35,8 @@ pub(crate) enum StreamEvent {
         cipher: Arc<StatelessTransportState>,
         address: SocketAddr,
     },
+    /// This side has accepted the connection, and so is the later one to have its keys. It can probe the path at once.
+    Accepted,
     /// The peer's listed address has changed. `address` is `None` until a new host name resolves.
     Moved {
         session_id: SessionId,
@@ -54,6 +49,10 @@ pub(crate) enum StreamEvent {
     Closed {
         session_id: SessionId,
     },
+    /// The idle stream could not be opened, and its messages are lost. The session remains.
+    Unanswered {
+        session_id: SessionId,
+    },
     Control(Control),
 }
 
@@ -64,39 +63,44 @@ pub(super) struct Output {
     pub(super) stream_messages: Vec<(Vec<PeerId>, Arc<[u8]>)>,
     /// Whether each peer's path is now confirmed.
     pub(super) path_changes: Vec<(PeerId, bool)>,
+    /// The messages that have left in datagrams, by their index in [`KIND_NAMES`].
+    pub(super) message_counts: [u32; KIND_NAMES.len()],
+    /// How many of them repeat an unacknowledged one.
+    pub(super) repetition_count: u32,
 }
 
 pub(super) struct Endpoint {
     pub(super) output: Output,
     pub(super) responsiveness: Responsiveness,
     /// The zero of the probes' timestamps.
-    origin: Instant,
-    links: HashMap<PeerId, Link>,
+    pub(super) origin: Instant,
+    pub(super) links: HashMap<PeerId, Link>,
+    /// The peers whose probes may have to be repeated.
+    pub(super) probed_peers: BTreeSet<PeerId>,
+    /// The peers that have ever had a sample. Their first answer is one, but a reconnection grants no other.
+    pub(super) sampled_peers: BTreeSet<PeerId>,
+    pub(super) sweep: Sweep,
+    /// Paths tend to fail together, so until then each probe compares both media.
+    pub(super) suspect_until: Instant,
+    /// From when this validator may report a silent peer.
+    pub(super) next_report_at: Instant,
+    pub(super) compressor: Compressor,
+    pub(super) channel: Channel,
+    pub(super) answers: Answers,
+    pub(super) budget: Budget,
+    pub(super) loss_detector: LossDetector,
+    pub(super) overloaded_until: Instant,
+    pub(super) conditions: NetworkConditions,
     /// The suspended paths of the peers that have no link.
     disconnected_paths: HashMap<PeerId, Path>,
     session_peers: HashMap<SessionId, PeerId>,
     /// In the order of their first queued message.
     unflushed_peers: Vec<PeerId>,
-    /// The peers whose probes may have to be repeated.
-    probed_peers: BTreeSet<PeerId>,
-    /// The peers that have ever had a sample. Their first answer is one, but a reconnection grants no other.
-    sampled_peers: BTreeSet<PeerId>,
-    sweep: Sweep,
-    /// Paths tend to fail together, so until then each probe compares both media.
-    suspect_until: Instant,
-    /// From when this validator may report a silent peer.
-    next_report_at: Instant,
-    compressor: Compressor,
-    channel: Channel,
-    probe_load: ProbeLoad,
     pacer: Pacer,
-    loss_detector: LossDetector,
-    overloaded_until: Instant,
-    conditions: NetworkConditions,
 }
 
 fn create_event(peer: PeerId, payload: Vec<u8>) -> TransportEvent {
-    TransportEvent::Message { peer, lane: Lane::Certification, payload }
+    create_message_event(peer, Lane::Certification, payload)
 }
 
 impl Endpoint {
@@ -115,8 +119,9 @@ impl Endpoint {
             suspect_until: now,
             next_report_at: now,
             compressor: Compressor::default(),
-            channel: Channel::default(),
-            probe_load: ProbeLoad::new(now),
+            channel: Channel::new(fastrand::u32(..)),
+            answers: Answers::new(now),
+            budget: Budget::new(now),
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
@@ -141,6 +146,7 @@ impl Endpoint {
 
     pub(super) fn set_conditions(&mut self, conditions: NetworkConditions) {
         self.conditions = conditions;
+        self.budget.set_congestion(conditions.is_congested);
     }
 
     pub(super) fn handle_stream_event(&mut self, now: Instant, peer: PeerId, event: StreamEvent) {
@@ -149,21 +155,24 @@ impl Endpoint {
                 let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
                 entry.insert(peer);
                 self.responsiveness.record_connection(peer, true);
-                // The stream does not report that it was opened again, but what left in datagrams has been lost.
-                if self.probe_load.has_outage(now)
-                    && self.links.get(&peer).is_some_and(|link| link.get_stream_state() != StreamState::Open)
-                {
-                    self.output
-                        .inputs
-                        .push(TransportEvent::PeerConnected { peer, lane: Lane::Certification });
-                }
                 let path = self.disconnected_paths.remove(&peer).unwrap_or_default();
                 let link = self.links.entry(peer).or_insert_with(|| Link::new(now, path));
+                // The stream does not report that it was opened again, but what left in datagrams has been lost.
+                link.has_lost_messages |=
+                    self.answers.has_outage(now) && link.get_stream_state() != StreamState::Open;
                 if let Some(displaced) = link.open_session(PacketCodec::new(session_id, cipher), address) {
                     self.session_peers.remove(&displaced);
                 }
                 self.reset_peer(peer);
+                self.report_lost_messages(peer);
                 self.output.path_changes.push((peer, false));
+            }
+            StreamEvent::Accepted => self.send_probe(now, peer),
+            StreamEvent::Unanswered { session_id } => {
+                if let Some(link) = self.links.get_mut(&peer) {
+                    link.set_stream_state(session_id, StreamState::Idle);
+                    link.has_lost_messages = true;
+                }
             }
             StreamEvent::Moved { session_id, address } => {
                 if self.links.get_mut(&peer).is_some_and(|link| link.move_session(session_id, address)) {
@@ -199,9 +208,15 @@ impl Endpoint {
     /// Follows the start or the end of a session.
     fn reset_peer(&mut self, peer: PeerId) {
         self.compressor.reset_peer(peer);
-        self.channel.drop_assembly(peer);
-        self.channel.move_to_stream(peer);
+        self.channel.reset_peer(peer);
         self.drain_outputs();
+    }
+
+    /// Makes the protocol repeat what `peer` still needs, if messages for it were dropped.
+    pub(super) fn report_lost_messages(&mut self, peer: PeerId) {
+        if self.links.get_mut(&peer).is_some_and(|link| std::mem::take(&mut link.has_lost_messages)) {
+            self.output.inputs.push(TransportEvent::PeerConnected { peer, lane: Lane::Certification });
+        }
     }
 
     pub(super) fn handle_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Rejection> {
@@ -223,6 +238,9 @@ impl Endpoint {
                 }
                 None => self.compressor.handle_message(now, peer, message),
             }
+        }
+        if self.responsiveness.is_silent(&peer) {
+            self.repeat_probe(now, peer);
         }
         self.drain_outputs();
         Ok(())
@@ -250,94 +268,57 @@ impl Endpoint {
         }
     }
 
+    /// Returns whether the idle stream of `peer` may be opened for a message. A silent peer would probably not get it
+    /// there either, so only a stall justifies that (T8).
+    fn admit_opening(&mut self, now: Instant, peer: PeerId) -> bool {
+        self.answers.has_only_streams(now)
+            || (self.conditions.is_stalled || !self.responsiveness.is_silent(&peer))
+                && self.budget.admit_reactions(now, Reaction::MessageStream, 1)
+    }
+
+    /// Sends `payload` in acknowledged datagrams. A long queue needs the stream's throughput.
+    fn send_acknowledged(&mut self, now: Instant, peer: PeerId, payload: Arc<[u8]>) {
+        if self.channel.send_message(now, peer, payload) {
+            return;
+        }
+        if self.responsiveness.is_responsive(&peer) && self.admit_opening(now, peer) {
+            self.request_stream(peer);
+        } else if let Some(link) = self.links.get_mut(&peer) {
+            self.channel.drop_oldest(peer);
+            link.has_lost_messages = true;
+        }
+    }
+
+    /// Repeats the unacknowledged messages, as far as the budget allows. Those of a silent peer wait for its return.
+    pub(super) fn repeat_messages(&mut self, now: Instant) {
+        for OverdueMessage { peer, part_count, needs_stream } in
+            self.channel.list_overdue(now, self.answers.get_probe_timeout())
+        {
+            if self.responsiveness.is_silent(&peer) {
+                continue;
+            }
+            if needs_stream && self.admit_opening(now, peer) {
+                self.channel.move_to_stream(peer);
+            } else if self.budget.admit_reactions(now, Reaction::Datagram, part_count) {
+                self.channel.repeat_message(now, peer);
+                self.output.repetition_count += 1;
+            }
+        }
+        self.drain_outputs();
+    }
+
     fn queue_datagram(&mut self, peer: PeerId, message: Arc<[u8]>) {
+        if !Channel::is_frame(&message) {
+            self.output.message_counts[classify_message(&message)] += 1;
+        } else if let Some(start) = Channel::find_message_start(&message) {
+            self.output.message_counts[classify_message(start)] += 1;
+        }
         if self.links.get_mut(&peer).is_some_and(|link| link.queue_message(message, false)) {
             self.unflushed_peers.push(peer);
         }
     }
 
-    fn handle_control(&mut self, now: Instant, peer: PeerId, medium: Medium, control: Control) {
-        let Some(link) = self.links.get_mut(&peer) else { return };
-        let was_confirmed = link.path.is_confirmed();
-        match control {
-            Control::Challenge { .. } | Control::Proof(_) | Control::Resumed | Control::Idle => {}
-            Control::Acknowledgement { id } => self.channel.handle_acknowledgement(now, peer, id),
-            Control::Suspect { peer: suspect } => {
-                if now >= link.next_report_at {
-                    link.next_report_at = now + REPORT_INTERVALS.1;
-                    self.probe_suspect(now, suspect);
-                }
-            }
-            Control::Loss => self.loss_detector.record_report(now),
-            Control::Fallback => link.path.start_fallback(now),
-            Control::Probe { .. } if medium == Medium::Datagram && now < self.overloaded_until => {}
-            Control::Probe { sent_at_us } => {
-                // One direction works, so a probe of the other shares the answer's datagram.
-                let needs_probe = medium == Medium::Datagram
-                    && !was_confirmed
-                    && (link.path.is_untested()
-                        || link.path.has_probe_expired(now, self.probe_load.get_probe_timeout()));
-                self.send_control(peer, medium, Control::Answer { sent_at_us });
-                if needs_probe {
-                    self.send_probe(now, peer);
-                }
-            }
-            Control::Answer { sent_at_us } => {
-                self.responsiveness.record_answer(peer);
-                link.is_suspected = false;
-                let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
-                let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
-                if medium == Medium::Datagram {
-                    self.probe_load.record_answer(now, round_trip);
-                }
-                let round_trip = link.path.record_answer(now, medium, round_trip);
-                let sent_at = self.origin + Duration::from_micros(sent_at_us);
-                let is_awaited = link.swept_at.take_if(|swept_at| sent_at <= *swept_at).is_some();
-                if self.sampled_peers.insert(peer) || is_awaited {
-                    self.output.inputs.push(TransportEvent::RoundTrips(vec![(peer, round_trip)]));
-                }
-                if link.path.is_confirmed() != was_confirmed {
-                    self.output.path_changes.push((peer, !was_confirmed));
-                    if was_confirmed {
-                        if self.probe_load.admit_extra_probes(now, PROBES_PER_FAILURE) {
-                            self.sweep.record_failure();
-                        }
-                        self.suspect_until = now + COMPARISON_INTERVAL;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Reacts to a probe that `suspect` has left unanswered. Its turn in another validator's sweep may be a minute away, so
-    /// they are all told, unless it `was_reported` by one of them.
-    fn handle_silence(&mut self, now: Instant, suspect: PeerId, was_reported: bool) {
-        self.sweep.request_fast_cycle();
-        // Any earlier silence suppresses the report, or a saturated committee would send `n^2` of them per interval.
-        let next_report_at = std::mem::replace(&mut self.next_report_at, now + REPORT_INTERVALS.0);
-        if was_reported || self.conditions.is_congested || now < next_report_at {
-            return;
-        }
-        let select_medium =
-            |link: &Link| if link.path.is_confirmed() { Medium::Datagram } else { Medium::Stream };
-        let others = self.links.iter().filter(|(peer, _)| **peer != suspect);
-        for (peer, medium) in Vec::from_iter(others.map(|(peer, link)| (*peer, select_medium(link)))) {
-            self.send_control(peer, medium, Control::Suspect { peer: suspect });
-        }
-    }
-
-    /// A report is no evidence, so only this validator's own probe can make `suspect` silent.
-    fn probe_suspect(&mut self, now: Instant, suspect: PeerId) {
-        if let Some(link) = self.links.get_mut(&suspect)
-            && !std::mem::replace(&mut link.is_suspected, true)
-            && !link.path.is_awaiting_answer()
-            && self.probe_load.admit_extra_probes(now, 1)
-        {
-            self.send_probe(now, suspect);
-        }
-    }
-
-    fn send_control(&mut self, peer: PeerId, medium: Medium, control: Control) {
+    pub(super) fn send_control(&mut self, peer: PeerId, medium: Medium, control: Control) {
         let message = control.encode().into();
         if medium == Medium::Stream {
             self.request_stream(peer);
@@ -345,29 +326,6 @@ impl Endpoint {
         } else {
             self.queue_datagram(peer, message);
         }
-    }
-
-    fn send_probe(&mut self, now: Instant, peer: PeerId) {
-        let Some(link) = self.links.get_mut(&peer) else { return };
-        let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
-        let is_suspect = now < self.suspect_until;
-        if link.path.record_probe(now, is_suspect) {
-            let round_trip = link.path.get_stream_round_trip().max(self.probe_load.get_shared_round_trip());
-            self.responsiveness.record_probe(now, peer, round_trip);
-            // One lost or slow probe opens no stream. Those that are open anyway show whether only datagrams are queued.
-            let is_failing = is_suspect || link.path.is_silent() || link.path.has_failed();
-            if match link.get_stream_state() {
-                StreamState::Idle => {
-                    is_failing && self.probe_load.admit_opening(now, self.conditions.is_congested)
-                }
-                StreamState::Open => is_failing || self.probe_load.admit_comparison(now),
-                StreamState::Pending => is_failing,
-            } {
-                self.send_control(peer, Medium::Stream, probe);
-            }
-        }
-        self.send_control(peer, Medium::Datagram, probe);
-        self.probed_peers.insert(peer);
     }
 
     /// Queues `payload` for each of `recipients`, in datagrams, on the stream, or both.
@@ -400,19 +358,22 @@ impl Endpoint {
         compressed: Option<&CompressedMessage>,
         delivery: Delivery,
     ) -> bool {
-        let Some(link) = self.links.get_mut(&peer) else { return true };
+        let Some(link) = self.links.get(&peer) else { return true };
         let stream_state = link.get_stream_state();
         let is_idle = stream_state == StreamState::Idle && link.path.is_confirmed();
         // A distant collector sends this member no outcome, so its silence alone opens no stream.
         let is_unanswered =
-            link.path.is_reply_overdue(now) && (!is_idle || !self.probe_load.has_recent_answer(now));
+            link.path.is_reply_overdue(now) && (!is_idle || !self.answers.has_recent_answer(now));
         let may_lose_datagrams = self.conditions.is_stalled
             || now < self.overloaded_until
-            || self.probe_load.has_outage(now)
+            || self.answers.has_outage(now)
             || link.path.has_failed()
             || (delivery.is_retry && is_unanswered);
-        let may_start_fallback = may_lose_datagrams
-            && (!is_idle || self.probe_load.admit_opening(now, self.conditions.is_congested));
+        // Any other message is acknowledged, and so shows by itself whether it needs the stream.
+        let is_agreement = delivery.uses_datagram || delivery.is_retry;
+        let may_start_fallback =
+            may_lose_datagrams && (!is_idle || is_agreement && self.admit_opening(now, peer));
+        let link = self.links.get_mut(&peer).expect("the link was just found");
         let requests_fallback = may_start_fallback && link.path.request_fallback(now);
         let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
@@ -432,6 +393,7 @@ impl Endpoint {
             link.path.record_signature(now);
         }
         if datagram_count > 0 {
+            self.output.message_counts[classify_message(payload)] += 1;
             let loss_report = self.loss_detector.needs_report(now, link.loss_reported_at).then(|| {
                 link.loss_reported_at = Some(now);
                 Control::Loss.encode().into()
@@ -451,7 +413,7 @@ impl Endpoint {
         if needs_stream {
             self.request_stream(peer);
         } else if datagram_count == 0 {
-            self.channel.send_message(now, peer, payload.clone());
+            self.send_acknowledged(now, peer, payload.clone());
         }
         needs_stream
     }
@@ -467,56 +429,5 @@ impl Endpoint {
         }
         self.pacer.schedule_datagrams(now, datagrams);
         self.pacer.poll_datagrams(now)
-    }
-
-    /// Each later step would otherwise wait for a retry, and then for a handshake with its collectors.
-    fn open_idle_streams(&mut self, now: Instant) {
-        let idle_links = self.links.iter().filter(|(_, link)| link.get_stream_state() == StreamState::Idle);
-        let admitted_peers = idle_links
-            .map(|(peer, _)| *peer)
-            .take(OUTAGE_OPENING_COUNT)
-            .take_while(|_| self.probe_load.admit_opening(now, self.conditions.is_congested));
-        for peer in Vec::from_iter(admitted_peers) {
-            self.send_control(peer, Medium::Stream, Control::Fallback);
-        }
-    }
-
-    fn poll_probes(&mut self, now: Instant) {
-        let Some(sampled_peers) =
-            self.sweep.poll_tick(now, self.links.keys().copied(), self.conditions.is_congested)
-        else {
-            return;
-        };
-        self.compressor.drop_expired(now);
-        self.channel.poll_timeouts(now);
-        self.drain_outputs();
-        for peer in self.responsiveness.poll_timeouts(now) {
-            self.handle_silence(now, peer, self.links.get(&peer).is_some_and(|link| link.is_suspected));
-        }
-        for peer in std::mem::take(&mut self.probed_peers) {
-            match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
-                Some(path)
-                    if path.has_probe_expired(now, self.probe_load.get_probe_timeout())
-                        && self.probe_load.admit_extra_probes(now, 1) =>
-                {
-                    self.send_probe(now, peer)
-                }
-                Some(_) => drop(self.probed_peers.insert(peer)),
-                None => {}
-            }
-        }
-        if self.probe_load.has_outage(now) {
-            self.open_idle_streams(now);
-        }
-        for peer in sampled_peers {
-            let Some(link) = self.links.get_mut(&peer) else { continue };
-            if self.responsiveness.is_responsive(&peer) {
-                self.probe_load.record_turn();
-            }
-            link.swept_at = Some(now);
-            if !link.path.is_awaiting_answer() {
-                self.send_probe(now, peer);
-            }
-        }
     }
 }

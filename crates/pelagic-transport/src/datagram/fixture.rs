@@ -21,6 +21,16 @@ pub(super) const PEER: PeerId = PeerId([1; 32]);
 /// Of a request for a fragment, with its header.
 const REQUEST_SIZE: usize = 19;
 
+#[cfg(test)]
+pub(super) fn create_peer(index: usize) -> PeerId {
+    PeerId(std::array::from_fn(|byte| index.to_le_bytes()[byte % 2]))
+}
+
+#[cfg(test)]
+pub(super) fn get_index(peer: PeerId) -> usize {
+    usize::from(u16::from_le_bytes([peer.0[0], peer.0[1]]))
+}
+
 /// Returns both sides of a new session.
 pub(super) fn run_handshake() -> [Arc<StatelessTransportState>; 2] {
     let mut states = [true, false].map(|is_initiator| {

@@ -42,6 +42,8 @@ pub(super) struct Link {
     pub(super) swept_at: Option<Instant>,
     /// Whether another peer has reported this one as silent since its last answer.
     pub(super) is_suspected: bool,
+    /// Whether messages for it were dropped since the protocol last learned of a connection.
+    pub(super) has_lost_messages: bool,
     /// From when this peer's next report of a silent one is heeded.
     pub(super) next_report_at: Instant,
     /// When it was last sent a [`super::Control::Loss`].
@@ -59,6 +61,7 @@ impl Link {
             path,
             swept_at: None,
             is_suspected: false,
+            has_lost_messages: false,
             next_report_at: now,
             loss_reported_at: None,
             sessions: Vec::new(),

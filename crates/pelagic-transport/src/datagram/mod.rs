@@ -2,6 +2,10 @@
 //!
 //! The protocol thread owns all of this state. Only this file and [`socket`] do I/O.
 
+mod answers;
+mod budget;
+#[cfg(test)]
+mod budget_tests;
 mod channel;
 mod compression;
 mod control;
@@ -13,7 +17,7 @@ mod loss;
 mod pacer;
 mod packet;
 mod path;
-mod probe_load;
+mod probing;
 mod responsiveness;
 #[cfg(test)]
 mod silence_tests;
@@ -34,8 +38,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::control::Control;
-use self::endpoint::Endpoint;
 pub(super) use self::endpoint::StreamEvent;
+use self::endpoint::{Endpoint, Output};
 pub(super) use self::link::StreamState;
 use self::packet::Rejection;
 pub(super) use self::packet::SessionId;
@@ -203,6 +207,14 @@ impl Datagrams {
             self.metrics.datagrams.sent.inc_by(datagrams.len() as u64);
             let size: usize = datagrams.iter().map(|datagram| datagram.bytes.len()).sum();
             self.metrics.get_lane(Lane::Certification).sent_bytes.inc_by(size as u64);
+        }
+        let Output { message_counts, repetition_count, .. } = &mut self.endpoint.output;
+        let counters = &self.metrics.datagrams;
+        let counts = message_counts.iter_mut().zip(&counters.messages);
+        for (count, counter) in counts.chain([(repetition_count, &counters.repeated_messages)]) {
+            if *count > 0 {
+                counter.inc_by(std::mem::take(count).into());
+            }
         }
         for (peer, is_confirmed) in self.endpoint.output.path_changes.drain(..) {
             self.confirmed_peers.set_member(peer, is_confirmed);

@@ -67,6 +67,10 @@ impl Path {
         self.probe_count > MAX_PROBE_COUNT
     }
 
+    pub(super) fn has_just_become_silent(&self) -> bool {
+        self.probe_count == MAX_PROBE_COUNT + 1
+    }
+
     pub(super) fn has_failed(&self) -> bool {
         (self.is_silent() || self.suspended_until.is_some()) && !self.is_confirmed
     }

@@ -1,6 +1,7 @@
 //! Which connected peers answer probes on either medium. A host that fails silently closes no connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use pelagic_types::identifiers::PeerId;
@@ -13,6 +14,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Responsiveness {
     deadlines: BTreeMap<PeerId, Instant>,
     silent_peers: BTreeSet<PeerId>,
+    last_selected: Option<PeerId>,
     /// Whether each peer is now responsive. The endpoint's owner drains it.
     pub(super) changes: Vec<(PeerId, bool)>,
 }
@@ -29,11 +31,31 @@ impl Responsiveness {
         !self.silent_peers.contains(peer) && !self.deadlines.contains_key(peer)
     }
 
-    pub(super) fn record_answer(&mut self, peer: PeerId) {
+    pub(super) fn is_silent(&self, peer: &PeerId) -> bool {
+        self.silent_peers.contains(peer)
+    }
+
+    /// Returns whether a peer that is not silent yet owes the answer to a repeated or slow probe.
+    pub(super) fn has_overdue_peer(&self) -> bool {
+        !self.deadlines.is_empty()
+    }
+
+    /// Returns up to `count` silent peers: those after the ones of the last call.
+    pub(super) fn select_silent_peers(&mut self, count: usize) -> Vec<PeerId> {
+        let cursor = self.last_selected.unwrap_or(PeerId([0; 32]));
+        let later_peers = self.silent_peers.range((Bound::Excluded(cursor), Bound::Unbounded));
+        let peers =
+            Vec::from_iter(later_peers.chain(self.silent_peers.range(..=cursor)).take(count).copied());
+        self.last_selected = peers.last().copied();
+        peers
+    }
+
+    /// Returns whether `peer` was silent.
+    pub(super) fn record_answer(&mut self, peer: PeerId) -> bool {
         self.deadlines.remove(&peer);
-        if self.silent_peers.remove(&peer) {
-            self.changes.push((peer, true));
-        }
+        let was_silent = self.silent_peers.remove(&peer);
+        self.changes.extend(was_silent.then_some((peer, true)));
+        was_silent
     }
 
     /// Records whether `peer` `is_connected`. Returns whether a probe was awaiting its answer.

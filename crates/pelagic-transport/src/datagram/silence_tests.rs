@@ -3,12 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
 use super::control::Control;
 use super::endpoint::{Endpoint, StreamEvent};
-use super::fixture::run_handshake;
+use super::fixture::{create_peer, get_index, run_handshake};
 
 const STEP_DURATION: Duration = Duration::from_millis(50);
 
@@ -18,14 +17,6 @@ struct Committee {
     now: Instant,
     /// It neither sends nor receives.
     silent_index: Option<usize>,
-}
-
-fn create_peer(index: usize) -> PeerId {
-    PeerId(std::array::from_fn(|byte| index.to_le_bytes()[byte % 2]))
-}
-
-fn get_index(peer: PeerId) -> usize {
-    usize::from(u16::from_le_bytes([peer.0[0], peer.0[1]]))
 }
 
 impl Committee {

@@ -16,10 +16,14 @@ const MAX_TICKS_PER_CYCLE: usize = 188;
 pub(super) const PROBES_PER_FAILURE: usize = 8;
 /// Hosts do too, so a silent one causes a cycle of this many ticks, unless the link is congested.
 const TICKS_PER_FAST_CYCLE: usize = 16;
+/// A cycle of over 256 peers takes longer, since every validator starts one when many hosts fail.
+const MAX_FAST_PROBES_PER_TICK: usize = 16;
 /// The least time between the starts of two such cycles.
 const FAST_CYCLE_INTERVAL: Duration = Duration::from_secs(15);
 /// That time doubles this often while each cycle is followed by another. Peers that keep falling silent are only slow.
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// A peer that falls silent this soon after such a cycle was found by it, and causes no other.
+const FAST_CYCLE_LINGER: Duration = Duration::from_secs(5);
 
 pub(super) struct Sweep {
     /// The peers that the current cycle has yet to probe.
@@ -31,6 +35,8 @@ pub(super) struct Sweep {
     failure_count: usize,
     is_fast_cycle_requested: bool,
     next_fast_cycle_at: Instant,
+    /// Until then, a request is covered by the last fast cycle.
+    covered_until: Instant,
     doubling_count: u32,
     /// The probes that remain of the fast cycle.
     fast_probe_count: usize,
@@ -48,6 +54,7 @@ impl Sweep {
             failure_count: 0,
             is_fast_cycle_requested: false,
             next_fast_cycle_at: now,
+            covered_until: now,
             doubling_count: 0,
             fast_probe_count: 0,
             probe_credit: 0,
@@ -67,7 +74,7 @@ impl Sweep {
     }
 
     pub(super) fn request_fast_cycle(&mut self) {
-        self.is_fast_cycle_requested = true;
+        self.is_fast_cycle_requested |= self.next_tick_at >= self.covered_until;
     }
 
     /// Returns which of `peers` to probe, if a tick is due.
@@ -94,7 +101,7 @@ impl Sweep {
         self.probe_credit = self.probe_credit % MAX_TICKS_PER_CYCLE + peers.len();
         let paced_count = match self.fast_probe_count {
             0 => self.probe_credit / MAX_TICKS_PER_CYCLE,
-            _ => peers.len().div_ceil(TICKS_PER_FAST_CYCLE),
+            _ => peers.len().div_ceil(TICKS_PER_FAST_CYCLE).min(MAX_FAST_PROBES_PER_TICK),
         };
         let probe_count = demand.max(paced_count).max(MIN_PROBES_PER_TICK).min(peers.len().div_ceil(2))
             + PROBES_PER_FAILURE * std::mem::take(&mut self.failure_count);
@@ -103,6 +110,9 @@ impl Sweep {
             self.remaining.sort_by_cached_key(|peer| self.order.hash_one(peer));
         }
         let sampled_peers = self.remaining.split_off(self.remaining.len().saturating_sub(probe_count));
+        if self.fast_probe_count > 0 {
+            self.covered_until = now + FAST_CYCLE_LINGER;
+        }
         self.fast_probe_count = self.fast_probe_count.saturating_sub(sampled_peers.len());
         Some(sampled_peers)
     }

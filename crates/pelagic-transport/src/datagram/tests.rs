@@ -473,53 +473,13 @@ fn idle_stream_opens_if_probes_stay_unanswered_even_under_congestion() {
     assert_eq!(pair.send_message(0, OUTCOME), (0, 1));
 }
 
-/// Returns an endpoint with 200 peers, whose datagrams work and whose streams are idle.
-fn create_idle_endpoint(now: Instant) -> (Endpoint, Vec<PeerId>) {
-    let [cipher, remote] = run_handshake();
-    let (mut endpoint, peers) = (Endpoint::new(now), Vec::from_iter((0..200).map(|byte| PeerId([byte; 32]))));
-    let answer = [&[0, 9], &Control::Answer { sent_at_us: 0 }.encode()[..]].concat();
-    for (peer, session_id) in peers.iter().zip(0..) {
-        let (cipher, address) = (cipher.clone(), ([127, 0, 0, 1], 1).into());
-        endpoint.handle_stream_event(now, *peer, StreamEvent::Opened { session_id, cipher, address });
-        endpoint.handle_stream_event(
-            now,
-            *peer,
-            StreamEvent::Changed { session_id, state: StreamState::Idle },
-        );
-        let datagram = PacketCodec::new(session_id, remote.clone()).encrypt_datagram(&answer);
-        endpoint.handle_datagram(now, &datagram).unwrap();
-    }
-    (endpoint, peers)
-}
-
 #[test]
-fn failure_of_all_datagrams_opens_all_idle_streams_within_a_second_and_reports_them() {
-    let origin = Instant::now();
-    let (mut endpoint, peers) = create_idle_endpoint(origin);
-    let opened_counts = [0, 1, 2, 3, 4].map(|tick| {
-        endpoint.poll_datagrams(origin + SECOND / 4 * tick);
-        std::collections::BTreeSet::from_iter(endpoint.output.stream_messages.iter().map(|entry| &entry.0))
-            .len()
-    });
-    assert_eq!(opened_counts, [0, 0, 0, 128, 200]);
-    let ([cipher, _], address) = (run_handshake(), ([127, 0, 0, 1], 1).into());
-    endpoint.handle_stream_event(
-        origin + SECOND,
-        peers[0],
-        StreamEvent::Opened { session_id: 999, cipher, address },
-    );
-    assert!(matches!(endpoint.output.inputs.last(), Some(TransportEvent::PeerConnected { .. })));
-}
-
-#[test]
-fn stall_under_congestion_opens_few_idle_streams() {
-    let now = Instant::now();
-    let (mut endpoint, peers) = create_idle_endpoint(now);
-    for (is_congested, expected_count) in [(true, 17), (false, 200)] {
-        endpoint.set_conditions(NetworkConditions { is_congested, is_stalled: true, ..Default::default() });
-        endpoint.send_message(now, peers.clone(), MESSAGE.into(), OUTCOME);
-        assert_eq!(endpoint.output.stream_messages.pop().unwrap().0.len(), expected_count);
-    }
+fn message_whose_acknowledgement_is_late_is_delivered_once() {
+    let mut pair = Pair::suspend();
+    pair.is_blocked[1] = true;
+    pair.send_message(0, INVENTORY);
+    pair.advance_time(SECOND * 3 / 4);
+    assert_eq!((pair.copy_counts.0, pair.count_inputs(1).0), (1, 1));
 }
 
 #[test]

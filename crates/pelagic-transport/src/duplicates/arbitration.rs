@@ -70,7 +70,7 @@ async fn challenge_incumbent(
             }
         }
     };
-    timeout(router.context.compute_limits().acknowledgement_timeout, wait_for_proof).await.ok()?
+    timeout(router.context.compute_measured_limits().acknowledgement_timeout, wait_for_proof).await.ok()?
 }
 
 /// Opens the stream of a suspended session with another process than `instance_id`, if that still answers at the listed

@@ -28,6 +28,7 @@ use crate::datagram::Control;
 use crate::duplicates::DuplicateProof;
 use crate::error::TransportError;
 use crate::limits::MAX_READ_SIZE;
+use crate::message_kind::classify_message;
 use crate::peers::{Closure, Direction, RemoteProcess};
 use crate::queue::MessageQueue;
 
@@ -52,7 +53,7 @@ pub(crate) struct Connection {
     writer_changed: Notify,
     /// Wakes [`Self::wait_for_write`].
     data_written: Notify,
-    /// Whether bytes were written or read since [`Self::take_activity`].
+    /// Whether anything but probes was written or read since [`Self::take_activity`].
     is_active: AtomicBool,
     /// Whether the socket is readable, and the reader waits for its turn (T2).
     has_unread_data: AtomicBool,
@@ -121,7 +122,7 @@ impl Connection {
             writer,
             writer_changed,
             data_written: Notify::new(),
-            is_active: false.into(),
+            is_active: true.into(),
             has_unread_data: false.into(),
             peer_updated: Notify::new(),
         };
@@ -138,6 +139,12 @@ impl Connection {
                 let Some((message, offset)) = next else { break };
                 if offset == 0 && !self.admit_message(writer, &message)? {
                     continue;
+                }
+                if offset == 0 {
+                    context.metrics.messages[classify_message(&message)].inc();
+                }
+                if !Control::is_probing(&message) {
+                    self.record_activity();
                 }
                 if Control::decode(&message).is_none() {
                     writer.unanswered_since.get_or_insert_with(Instant::now);
@@ -159,7 +166,6 @@ impl Connection {
             }
             let written_size = self.write_ciphertext(writer, context.stream_rate.load(Ordering::Relaxed))?;
             self.data_written.notify_one();
-            self.is_active.store(true, Ordering::Relaxed);
             writer.written_size += written_size as u64;
             context.metrics.sent_bytes.inc_by(written_size as u64);
             writer.ciphertext.drain(..written_size);
@@ -254,6 +260,9 @@ impl Connection {
     /// Records that the socket has become readable, or that it has been read.
     pub(super) fn set_unread_data(&self, has_unread_data: bool) {
         self.has_unread_data.store(has_unread_data, Ordering::Relaxed);
+    }
+
+    pub(super) fn record_activity(&self) {
         self.is_active.store(true, Ordering::Relaxed);
     }
 
@@ -299,6 +308,10 @@ impl Connection {
     pub(super) fn close_socket(&self, closure: Closure) -> Vec<Arc<[u8]>> {
         let writer = &mut *self.writer.lock();
         writer.closure = Some(closure);
+        if closure == Closure::Idle {
+            // The last record then shares a packet with the FIN.
+            let _ = SockRef::from(self.socket.as_ref()).set_tcp_cork(true);
+        }
         self.wake_task();
         // A graceful closure still writes the remaining ciphertext.
         let encrypted = writer.unsent_messages.extract_if(.., |_| closure == Closure::Immediate);

@@ -78,10 +78,14 @@ impl Dialer {
         }
         // A recovering validator has no open height, so only its connections show that it lacks a quorum.
         let lacks_quorum = context.limits.is_full_mesh && 3 * disconnected_count > admitted_count;
-        if lacks_quorum || *stall_changes.borrow() {
+        let is_urgent = lacks_quorum || *stall_changes.borrow();
+        if is_urgent {
             address.reset_lookup_interval();
         }
         context.own_address.wait_until_checked().await;
+        let is_retry = self.poll_plan(address)?.backoff.has_recent_failure(Instant::now());
+        let permit =
+            self.run_while_needed(address, context.dial_gate.admit_attempt(is_retry, is_urgent)).await?;
         let stream = match Box::pin(self.connect_socket(address)).await? {
             Ok(stream) => stream,
             Err(error) => return Some(Err(error.into())),
@@ -89,14 +93,29 @@ impl Dialer {
         if let Ok(state) = read_send_state(&stream) {
             self.router.record_round_trip(self.id, state.round_trip);
         }
-        let mut handshake =
-            Box::pin(run_handshake(context, address, stream, Purpose::Lane(context.lane), Some(self.id)));
-        loop {
-            tokio::select! {
-                biased;
-                () = self.plan_changed.notified() => self.poll_plan(address)?,
-                result = &mut handshake => return Some(result),
-            };
+        let handshake = run_handshake(context, address, stream, Purpose::Lane(context.lane), Some(self.id));
+        let result = self.run_while_needed(address, handshake).await?;
+        if result.is_ok() {
+            permit.record_success();
+        }
+        Some(result)
+    }
+
+    /// Returns the output of `future`, or `None` once dialing `address` must stop.
+    fn run_while_needed<F: Future>(
+        &self,
+        address: &Arc<Address>,
+        future: F,
+    ) -> impl Future<Output = Option<F::Output>> {
+        let mut future = Box::pin(future);
+        async move {
+            loop {
+                tokio::select! {
+                    biased;
+                    () = self.plan_changed.notified() => self.poll_plan(address)?,
+                    output = &mut future => return Some(output),
+                };
+            }
         }
     }
 
@@ -122,7 +141,9 @@ impl Dialer {
                 let network = context.network.clone();
                 if let Ok(permit) =
                     network.spare_sockets.clone().try_acquire_many_owned(u32::from(!attempts.is_empty()))
+                    && (attempts.is_empty() || context.dial_gate.admit_concurrent_attempt())
                 {
+                    context.metrics.dials.inc();
                     attempts.spawn(async move {
                         let _permit = permit;
                         timeout(connect_timeout, address.connect_socket(&network)).await?

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use super::dial_gate::DialGate;
 use crate::AnnouncedCertificate;
 use crate::TransportEvent;
 use crate::datagram::StreamEvent;
@@ -30,6 +31,11 @@ use crate::slowdown::Slowdown;
 /// With [`WARNING_COST`], one warning per 10 s after the first three.
 const WARNING_RATE: Rate = Rate { cost_per_second: 1, burst: Duration::from_secs(20) };
 const WARNING_COST: usize = 10;
+/// A slow validator gets the retransmissions and dials of all its peers, none of which notices more than that one peer is
+/// slow. Intervals that grow with their number keep the sum constant (T13).
+const ROUND_TRIP_PER_PEER: Duration = Duration::from_millis(5);
+/// Above this round trip, TCP's backoff is exponential from the first timeout.
+const MAX_THIN_STREAM_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 pub(crate) struct LaneContext {
     pub(crate) lane: Lane,
@@ -40,6 +46,8 @@ pub(crate) struct LaneContext {
     pub(crate) is_stalled: watch::Sender<bool>,
     /// The bytes per second that each connection may write, or 0 without a limit.
     pub(crate) stream_rate: AtomicU32,
+    pub(crate) admitted_count: AtomicU32,
+    pub(crate) dial_gate: DialGate,
     /// Polls the established connections.
     pub(crate) runtime: Handle,
     pub(crate) handshake_runtime: Handle,
@@ -68,10 +76,20 @@ pub(crate) struct LaneContext {
 
 impl LaneContext {
     /// Returns the limits for the round trips that the streams have now (T13).
+    pub(crate) fn compute_measured_limits(&self) -> LaneLimits {
+        self.limits.extend_timeouts(self.slowdown.round_trip.get_delay(Instant::now()))
+    }
+
+    /// Returns those limits, with each interval between repetitions also extended for the number of peers (T13).
     pub(crate) fn compute_limits(&self) -> LaneLimits {
-        let round_trip = self.slowdown.round_trip.get_delay(Instant::now());
-        let attempt_interval = self.limits.attempt_interval.max(2 * round_trip);
-        LaneLimits { attempt_interval, ..self.limits.extend_timeouts(round_trip) }
+        let assumed_round_trip = ROUND_TRIP_PER_PEER * self.admitted_count.load(Ordering::Relaxed);
+        let round_trip = self.slowdown.round_trip.get_delay(Instant::now()).max(assumed_round_trip);
+        LaneLimits {
+            attempt_interval: self.limits.attempt_interval.max(2 * round_trip),
+            connect_timeout: self.compute_measured_limits().connect_timeout,
+            is_thin_stream: self.limits.is_thin_stream && round_trip <= MAX_THIN_STREAM_ROUND_TRIP,
+            ..self.limits.extend_timeouts(round_trip)
+        }
     }
 
     /// Returns how long a stream may make no progress (T13).

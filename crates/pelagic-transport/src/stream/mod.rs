@@ -3,6 +3,7 @@
 pub(super) mod address;
 mod connection;
 mod copies;
+pub(super) mod dial_gate;
 pub(super) mod dialer;
 pub(crate) mod framing;
 pub(super) mod lane;

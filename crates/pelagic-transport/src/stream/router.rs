@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -108,6 +109,9 @@ impl Router {
             Action::EndSession(session_id) => {
                 context.send_stream_event(id, StreamEvent::Closed { session_id })
             }
+            Action::ReturnToIdle(session_id) => {
+                context.send_stream_event(id, StreamEvent::Unanswered { session_id })
+            }
             Action::ReportLoss => drop(
                 context.inbox.try_send(vec![TransportEvent::PeerConnected { peer: id, lane: context.lane }]),
             ),
@@ -126,6 +130,7 @@ impl Router {
 
     /// Replaces the admitted peers.
     pub(crate) fn set_peers(self: &Arc<Self>, peers: &[(PeerId, String)]) {
+        self.context.admitted_count.store(peers.len() as u32, Ordering::Relaxed);
         self.access_table(|table| table.set_peers(Instant::now(), peers));
     }
 

@@ -17,6 +17,7 @@ use crate::TransportEvent;
 use crate::datagram::{Control, StreamEvent};
 use crate::error::TransportError;
 use crate::limits::{NON_MEMBER_RATE, NON_MEMBER_READ_SIZE, RECORD_COST, RateLimiter, TOTAL_NON_MEMBER_RATE};
+use crate::message_kind::create_message_event;
 use crate::peers::{Closure, Direction, RemoteProcess};
 use crate::queue::MessageQueue;
 
@@ -46,6 +47,9 @@ pub(super) async fn serve_connection(
                 Some((address, cipher)) => {
                     context.send_stream_event(peer, StreamEvent::Opened { session_id, cipher, address });
                     close_predecessor();
+                    if connection.direction == Direction::Inbound {
+                        context.send_stream_event(peer, StreamEvent::Accepted);
+                    }
                 }
                 None => context.send_stream_event(peer, StreamEvent::Moved { session_id, address }),
             };
@@ -64,7 +68,7 @@ pub(super) async fn serve_connection(
         result = watchdogs.abort_on_stall() => result,
         result = watchdogs.abort_on_silence(), if may_be_silent => result,
         result = watchdogs.abort_with_route() => result,
-        result = watchdogs.close_when_idle() => result,
+        result = watchdogs.close_when_idle(context.lane == Lane::Certification && !is_resumed) => result,
     };
     close_predecessor();
     if connection.poll_writer().1 != Some(Closure::Idle) {
@@ -227,6 +231,9 @@ async fn read_messages(
         if record_count > 0 {
             connection.record_answer();
         }
+        if payloads.is_empty() || !payloads.iter().all(|payload| Control::is_probing(payload)) {
+            connection.record_activity();
+        }
         let mut events = Vec::with_capacity(payloads.len());
         for payload in payloads {
             let control = Control::decode(&payload);
@@ -235,7 +242,7 @@ async fn read_messages(
             }
             match control {
                 Some(control) => handle_control(router, peer, connection, control),
-                None => events.push(TransportEvent::Message { peer, lane, payload }),
+                None => events.push(create_message_event(peer, lane, payload)),
             }
         }
         if !events.is_empty() {

@@ -16,8 +16,10 @@ use crate::error::TransportError;
 
 /// How often the kernel is asked about pending data.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A stream is idle after one to two times this. It outlasts the steps of a ceremony with all members present.
+/// A stream is idle after one to two times this. It outlasts the downloads of a ceremony with all members present.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same at first for a stream that was opened for its handshake. It doubles with each check.
+const FIRST_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The view of one connection's task.
 #[derive(Clone, Copy)]
@@ -114,12 +116,14 @@ impl Watchdogs<'_> {
     }
 
     /// Asks the router to close the connection whenever it has carried nothing for a whole interval. It returns only an error.
-    pub(super) async fn close_when_idle(self) -> Result<(), TransportError> {
-        let connection = self.connection;
+    /// The stream of a session that `is_new` closes early, since TCP's retransmissions are outside every budget (T17).
+    pub(super) async fn close_when_idle(self, is_new: bool) -> Result<(), TransportError> {
+        let (connection, mut timeout) =
+            (self.connection, if is_new { FIRST_IDLE_TIMEOUT } else { IDLE_TIMEOUT });
         loop {
             // The jitter keeps connections that were opened together from closing together.
-            let timeout = IDLE_TIMEOUT.max(self.router.context.compute_stall_timeout());
             sleep(timeout.mul_f64(1.0 + fastrand::f64() / 4.0)).await;
+            timeout = (2 * timeout).min(IDLE_TIMEOUT.max(self.router.context.compute_stall_timeout()));
             if !connection.take_activity()
                 && !connection.has_unread_data()
                 && !connection.has_pending_data()?

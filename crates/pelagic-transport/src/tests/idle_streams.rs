@@ -1,5 +1,7 @@
 //! Sessions that outlive their streams (T14).
 
+use pelagic_types::message::{self, Contribution, Message};
+use pelagic_types::report::Step;
 use tokio::runtime::{Builder, Runtime};
 
 use super::*;
@@ -62,10 +64,14 @@ impl Pair {
     }
 
     fn send_message(&mut self, index: usize, peer_index: usize, lane: Lane) {
+        self.send_payload(index, peer_index, lane, &[9]);
+    }
+
+    fn send_payload(&mut self, index: usize, peer_index: usize, lane: Lane, payload: &[u8]) {
         let peer = self.nodes[peer_index].0.id;
         let (node, runtime) = &mut self.nodes[index];
         let _context = runtime.enter();
-        node.transport.send_message(vec![peer], lane, [9].into());
+        node.transport.send_message(vec![peer], lane, payload.into());
     }
 
     fn run_until(&mut self, mut condition: impl FnMut(&Self) -> bool) {
@@ -104,12 +110,40 @@ fn peers_stay_connected_without_streams_and_reopen_one_without_a_report() {
 
     pair.events = Default::default();
     pair.nodes[1].0.transport.set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
-    pair.send_message(1, 0, Lane::Certification);
+    let announcement =
+        Message::Announcement(message::Announcement { step: Step::Vote, lease_ms: 0, lead: None });
+    pair.send_payload(1, 0, Lane::Certification, &announcement.encode());
     pair.send_message(1, 0, Lane::Background);
-    pair.run_until(|pair| pair.events[0].len() == 2 && pair.count_streams(1) == 2);
+    pair.run_until(|pair| pair.events[0].contains(&Some(vec![9])) && pair.count_streams(1) == 2);
+    pair.run_until(|pair| pair.events[0].contains(&Some(announcement.encode())));
     pair.send_message(0, 1, Lane::Certification);
     pair.run_until(|pair| !pair.events[1].is_empty());
-    assert_eq!(pair.events, [vec![Some(vec![9]); 2], vec![Some(vec![9])], vec![]]);
+    assert!(!pair.events[0].contains(&None));
+    assert_eq!(pair.events[1], [Some(vec![9])]);
+}
+
+#[test]
+fn small_ceremony_message_opens_no_stream() {
+    let (mut pair, payload) = (Pair::suspend(), Message::from(Contribution::default()).encode());
+    pair.send_payload(0, 1, Lane::Background, &payload);
+    pair.run_until(|pair| pair.events[1] == [Some(payload.clone())]);
+    assert_eq!(pair.nodes[0].0.transport.metrics.get_lane(Lane::Background).dials.get(), 1);
+}
+
+#[test]
+fn session_outlasts_an_unanswered_dial_and_the_loss_is_reported_with_the_next_answer() {
+    let mut pair = Pair::suspend();
+    let ((node, runtime), peer) = (&pair.nodes[0], pair.nodes[1].0.id);
+    runtime.block_on(async {
+        node.transport.certification.access_table(|table| {
+            table.queue_message(Instant::now(), peer, &[9].into());
+            table.record_dial_failure(Instant::now(), peer, &error::TransportError::create_timeout());
+            assert!(table.plan_dial(Instant::now(), peer).is_none());
+        })
+    });
+    pair.run_until(|pair| pair.events[0] == [None]);
+    pair.send_message(0, 1, Lane::Certification);
+    pair.run_until(|pair| pair.events[1] == [Some(vec![9])]);
 }
 
 #[test]

@@ -58,7 +58,8 @@ fn committee_grows_from_4_to_16_and_back_while_one_member_misses_each_handoff() 
     let newest_member = devnet.list_nodes().pop().unwrap();
     newest_member
         .wait_for_status("has the whole history", TIMEOUT, |status| status["missing_height_count"] == 0);
-    let certificates = devnet.fetch_chain(&newest_member, 1..=newest_member.wait_for_height(1));
+    // The status has the last size as soon as the height before that epoch is final.
+    let certificates = devnet.fetch_chain(&newest_member, 1..=newest_member.wait_for_height(1) + 1);
     let mut sizes = Vec::from_iter(
         certificates.iter().map(|certificate| u64::from(certificate.encoded[SIZE_OFFSET + 1])),
     );

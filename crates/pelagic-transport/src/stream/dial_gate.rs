@@ -1,0 +1,198 @@
+//! Bounds the attempts to connect of one lane, whatever the size of the committee (T17).
+//!
+//! First attempts share a window, which follows the time that their handshakes take. Attempts after a failure share a rate,
+//! to which each success adds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::limits::{Rate, RateLimiter};
+
+/// The window's unit, of which a timely handshake adds one. A late one removes a whole attempt, so the window shrinks while
+/// over a ninth are late.
+const UNITS_PER_ATTEMPT: usize = 8;
+const MIN_WINDOW: usize = 8 * UNITS_PER_ATTEMPT;
+/// With a round trip of 110 ms, this opens 145 connections per second.
+const INITIAL_WINDOW: usize = 32 * UNITS_PER_ATTEMPT;
+const MAX_WINDOW: usize = 128 * UNITS_PER_ATTEMPT;
+/// An urgent attempt costs 1, and any other [`RETRY_COST`].
+const RETRY_RATE: Rate = Rate { cost_per_second: 16, burst: Duration::from_secs(4) };
+const RETRY_COST: usize = 4;
+/// Peers return together, so each success pays for this many attempts.
+const RETRIES_PER_SUCCESS: usize = 4;
+
+/// The decisions of a [`DialGate`].
+struct DialBudget {
+    /// In [`UNITS_PER_ATTEMPT`].
+    window: usize,
+    /// The first attempts that count against the window: when each stops to, and its number.
+    slots: BTreeSet<(Instant, u64)>,
+    attempt_count: u64,
+    retry_limiter: RateLimiter,
+}
+
+impl DialBudget {
+    fn new(now: Instant) -> Self {
+        let retry_limiter = RateLimiter::new(now);
+        Self { window: INITIAL_WINDOW, slots: BTreeSet::new(), attempt_count: 0, retry_limiter }
+    }
+
+    /// Returns a slot until `deadline`, or when the next one is free at the latest. An attempt without any answer does not
+    /// shrink the window, since its peer may be down.
+    fn take_slot(&mut self, now: Instant, deadline: Instant) -> Result<(Instant, u64), Instant> {
+        self.slots.retain(|(expires_at, _)| now < *expires_at);
+        match self.slots.first() {
+            Some((expires_at, _)) if self.slots.len() >= self.window / UNITS_PER_ATTEMPT => Err(*expires_at),
+            _ => {
+                self.attempt_count += 1;
+                self.slots.insert((deadline, self.attempt_count));
+                Ok((deadline, self.attempt_count))
+            }
+        }
+    }
+
+    fn record_handshake(&mut self, is_timely: bool) {
+        let window = if is_timely { self.window + 1 } else { self.window - UNITS_PER_ATTEMPT };
+        self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
+    }
+
+    /// Charges one attempt after a failure, or returns when that is possible.
+    fn take_retry(&mut self, now: Instant, is_urgent: bool) -> Result<(), Instant> {
+        let delay = self.retry_limiter.compute_delay(now, RETRY_RATE);
+        if !delay.is_zero() {
+            return Err(now + delay);
+        }
+        self.retry_limiter.charge_cost(now, RETRY_RATE, if is_urgent { 1 } else { RETRY_COST });
+        Ok(())
+    }
+
+    fn record_return(&mut self, now: Instant) {
+        self.retry_limiter.refund_cost(now, RETRY_RATE, RETRIES_PER_SUCCESS * RETRY_COST);
+    }
+}
+
+/// Admits the dialing tasks in the order of their arrival.
+pub(crate) struct DialGate {
+    budget: Mutex<DialBudget>,
+    /// Of the first attempts, and of those after a failure. Only the holder waits for the budget.
+    turns: [tokio::sync::Mutex<()>; 2],
+    budget_changed: Notify,
+    /// A handshake takes two round trips. A later one has lost a packet, or waited in a queue.
+    timely_duration: Duration,
+}
+
+/// One admitted attempt.
+pub(crate) struct DialPermit<'a> {
+    gate: &'a DialGate,
+    /// `None` after a failure.
+    slot: Option<(Instant, u64)>,
+}
+
+impl DialGate {
+    pub(crate) fn new(max_round_trip: Duration) -> Self {
+        Self {
+            budget: Mutex::new(DialBudget::new(Instant::now())),
+            turns: Default::default(),
+            budget_changed: Notify::new(),
+            timely_duration: 3 * max_round_trip,
+        }
+    }
+
+    /// Waits until an attempt may start. `is_urgent` matters only if it `is_retry`.
+    pub(super) async fn admit_attempt(&self, is_retry: bool, is_urgent: bool) -> DialPermit<'_> {
+        let _turn = self.turns[usize::from(is_retry)].lock().await;
+        loop {
+            let (changed, now) = (self.budget_changed.notified(), Instant::now());
+            let result = match is_retry {
+                true => self.budget.lock().take_retry(now, is_urgent).map(|()| None),
+                false => self.budget.lock().take_slot(now, now + self.timely_duration).map(Some),
+            };
+            match result {
+                Ok(slot) => return DialPermit { gate: self, slot },
+                Err(time) => tokio::select! {
+                    () = sleep_until(time) => {}
+                    () = changed => {}
+                },
+            }
+        }
+    }
+
+    /// Returns whether an attempt may start beside one that is unanswered, which needs that no other peer waits.
+    pub(super) fn admit_concurrent_attempt(&self) -> bool {
+        self.turns[1].try_lock().is_ok() && self.budget.lock().take_retry(Instant::now(), true).is_ok()
+    }
+}
+
+impl DialPermit<'_> {
+    /// Records that the attempt has completed its handshake.
+    pub(super) fn record_success(self) {
+        let (mut budget, now) = (self.gate.budget.lock(), Instant::now());
+        match self.slot {
+            Some((deadline, _)) => budget.record_handshake(now < deadline),
+            None => budget.record_return(now),
+        }
+    }
+}
+
+impl Drop for DialPermit<'_> {
+    fn drop(&mut self) {
+        if let Some(slot) = self.slot {
+            self.gate.budget.lock().slots.remove(&slot);
+        }
+        self.gate.budget_changed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::task::JoinSet;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Returns when each of 999 attempts starts, in ascending order. `find_duration` has that of each handshake by its
+    /// position in that order, or `None` if the peer never answers.
+    async fn list_start_times(is_retry: bool, find_duration: fn(usize) -> Option<Duration>) -> Vec<Duration> {
+        let (gate, origin) = (Arc::new(DialGate::new(Duration::from_millis(250))), Instant::now());
+        let start_times = Arc::new(Mutex::new(Vec::new()));
+        let attempts = JoinSet::from_iter((0..999).map(|_| {
+            let (gate, start_times) = (gate.clone(), start_times.clone());
+            async move {
+                let permit = gate.admit_attempt(is_retry, false).await;
+                start_times.lock().push(origin.elapsed());
+                let duration = find_duration(start_times.lock().len() - 1);
+                sleep(duration.unwrap_or(Duration::from_secs(4))).await;
+                if duration.is_some() {
+                    permit.record_success();
+                }
+            }
+        }));
+        attempts.join_all().await;
+        start_times.lock().clone()
+    }
+
+    const TIMELY: Option<Duration> = Some(Duration::from_millis(220));
+
+    #[tokio::test(start_paused = true)]
+    async fn first_attempts_ramp_up_past_dead_peers_and_slow_down_if_handshakes_are_late() {
+        let timely = list_start_times(false, |_| TIMELY).await;
+        assert_eq!(timely.partition_point(Duration::is_zero), 32);
+        let third_dead = list_start_times(false, |index| TIMELY.filter(|_| index % 3 > 0)).await;
+        let late = list_start_times(false, |_| Some(Duration::from_millis(1200))).await;
+        assert_eq!([&timely, &third_dead].map(|times| times[998].as_secs()), [2, 5]);
+        assert!(late[998] - late[898] > Duration::from_secs(8), "{:?}", &late[898..]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn dead_peers_get_four_attempts_per_second_until_they_return() {
+        let times = list_start_times(true, |index| TIMELY.filter(|_| index >= 416)).await;
+        assert_eq!(times[416].as_secs(), 100);
+        assert!(times[998] - times[416] < Duration::from_secs(4), "{:?}", times[998]);
+    }
+}
