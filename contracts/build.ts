@@ -6,6 +6,7 @@ import solc from "solc";
 const CONTRACT_NAMES = [
   "PelagicVerifier",
   "PelagicLightClient",
+  "PelagicParticipation",
   "PelagicGateway",
   "CertificateBatch",
   "ExampleCommitteeSize",

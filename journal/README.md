@@ -80,6 +80,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [A journal commit with one round of syncs](design/one-sync-journal.md)
 - [History store](design/history-store.md)
 - [Sealed segments, and readiness without the archive](design/sealed-segments.md)
+- [A participation report that a chain can pay on](design/participation-report.md)
 - [How many syncs a journal commit waits for](design/journal-copies.md)
 - [The signing journal](design/signing-journal.md)
 - [Torn writes and damaged commits](design/torn-writes.md)

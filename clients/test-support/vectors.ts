@@ -13,6 +13,17 @@ export const vectors: { anchor: TrustAnchorJson; cases: Vector[] } = JSON.parse(
   readFileSync(new URL("../../vectors/certificates.json", import.meta.url), "utf8"),
 );
 
+export interface ParticipationVector extends Vector {
+  readonly error?: ErrorCode;
+  readonly epoch?: string;
+  readonly witness_count?: number;
+  /** One byte per member, as hex. */
+  readonly scores?: string;
+}
+
+export const participationVectors: { anchor: TrustAnchorJson; cases: ParticipationVector[] } =
+  JSON.parse(readFileSync(new URL("../../vectors/participation.json", import.meta.url), "utf8"));
+
 const ERROR_CODES: Record<string, ErrorCode> = {
   "correctly signed, epoch 0 past its handoff height": "epoch_mismatch",
   "correctly signed, epoch 1 at the handoff height of epoch 0": "epoch_mismatch",

@@ -20,8 +20,8 @@ contract PelagicVerifier {
     }
 
     uint256 private constant HEADER_SIZE = 159;
-    uint256 private constant COMPRESSED_SIZE = 48;
-    uint256 private constant UNCOMPRESSED_SIZE = 96;
+    uint256 internal constant COMPRESSED_SIZE = 48;
+    uint256 internal constant UNCOMPRESSED_SIZE = 96;
     uint256 private constant MIN_COMMITTEE_SIZE = 4;
     uint256 private constant MAX_COMMITTEE_SIZE = 1000;
     /// @dev The value 1 in every byte.
@@ -138,7 +138,7 @@ contract PelagicVerifier {
         bytes32 digest,
         bytes calldata signatures,
         bytes calldata points
-    ) private view {
+    ) internal view {
         bytes memory signature = Bls12381.decodePoint(
             signatures[:COMPRESSED_SIZE],
             points[:UNCOMPRESSED_SIZE]

@@ -9,7 +9,7 @@ import { runBlocking, type Steps } from "./scheduling.ts";
 
 const VERSION = 1;
 const HEADER_SIZE = 159;
-const SIGNATURE_SIZE = 48;
+export const SIGNATURE_SIZE = 48;
 const MIN_COMMITTEE_SIZE = 4;
 const MAX_COMMITTEE_SIZE = 1000;
 const CERTIFICATE_TAG = utf8ToBytes("PELAGIC-CERTIFICATE-V1");
@@ -50,6 +50,17 @@ interface Candidate {
 /** Returns the number of signers that a committee of `committeeSize` requires. */
 export function computeQuorum(committeeSize: number): number {
   return committeeSize - Math.floor((committeeSize - 1) / 3);
+}
+
+/** Returns `committeeSize`, if it is in the supported range. */
+export function checkCommitteeSize(committeeSize: number): number {
+  if (committeeSize < MIN_COMMITTEE_SIZE || committeeSize > MAX_COMMITTEE_SIZE) {
+    throw new PelagicError(
+      "invalid_committee_size",
+      `committee_size is ${committeeSize}, expected ${MIN_COMMITTEE_SIZE} to ${MAX_COMMITTEE_SIZE}`,
+    );
+  }
+  return committeeSize;
 }
 
 /** Verifies a certificate given as bytes or hex, and its receipt if it has one. */
@@ -112,13 +123,7 @@ export function splitCertificate(encoded: Uint8Array | string): {
   if (bytes[0] !== VERSION) {
     throw new PelagicError("unsupported_version", `version is ${bytes[0]}, expected ${VERSION}`);
   }
-  const committeeSize = readCommitteeSize(bytes);
-  if (committeeSize < MIN_COMMITTEE_SIZE || committeeSize > MAX_COMMITTEE_SIZE) {
-    throw new PelagicError(
-      "invalid_committee_size",
-      `committee_size is ${committeeSize}, expected ${MIN_COMMITTEE_SIZE} to ${MAX_COMMITTEE_SIZE}`,
-    );
-  }
+  const committeeSize = checkCommitteeSize(readCommitteeSize(bytes));
   const bodySize = HEADER_SIZE + Math.ceil(committeeSize / 8);
   const size = bodySize + SIGNATURE_SIZE;
   if (bytes.length !== size && bytes.length !== size + SIGNATURE_SIZE) {

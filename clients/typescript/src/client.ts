@@ -15,6 +15,7 @@ import { EndpointsError, PelagicError } from "./errors.ts";
 import { Freshness, type FreshnessOptions } from "./freshness.ts";
 import type { HighWaterMarkStore } from "./high-water-mark.ts";
 import { isMisconfiguration, MergedStream } from "./merged-stream.ts";
+import { type Participation, queryParticipation } from "./participation.ts";
 import {
   fetchLatest,
   type QueryContext,
@@ -185,6 +186,22 @@ export class PelagicClient {
       return outcome;
     } catch (error) {
       if (isNotFinal(error)) return { status: "pending" };
+      throw error;
+    }
+  }
+
+  /** Returns a participation report of `epoch`, or undefined if no endpoint has one. */
+  async getParticipation(
+    epoch: bigint | number,
+    { signal }: RequestOptions = {},
+  ): Promise<Participation | undefined> {
+    const expectedEpoch = parseUint64(epoch, "epoch");
+    try {
+      return await this.#runQuery(new Call(signal), (context) =>
+        queryParticipation(context, expectedEpoch),
+      );
+    } catch (error) {
+      if (isNotFinal(error)) return undefined;
       throw error;
     }
   }

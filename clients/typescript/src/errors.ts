@@ -29,6 +29,8 @@ export type ResponseErrorCode =
 export type ErrorCode =
   | CertificateErrorCode
   | ResponseErrorCode
+  | "invalid_witness_count"
+  | "invalid_score"
   | "invalid_anchor"
   | "invalid_argument"
   | "not_final"

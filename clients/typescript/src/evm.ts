@@ -1,10 +1,11 @@
-/** Arguments for the Solidity contracts `PelagicVerifier` and `PelagicLightClient`. */
+/** Arguments for the Solidity contracts `PelagicVerifier` and those that inherit it. */
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import type { TrustAnchor } from "./anchor.ts";
 import { decodeSignature } from "./bls.ts";
 import { splitCertificate } from "./certificate.ts";
-import { getCoordinates } from "./curve/weierstrass.ts";
+import { getCoordinates, type Point } from "./curve/weierstrass.ts";
+import { splitReport } from "./participation.ts";
 
 const FIELD_SIZE = 48;
 const EIP_2537_FIELD_SIZE = 64;
@@ -35,10 +36,21 @@ export function encodeCertificateArguments(
     compressed.push(receipt);
     points.push(decodeSignature(receipt, "receipt"));
   }
-  const coordinates = points
-    .flatMap(getCoordinates)
-    .map((value) => numberToBytesBE(value, FIELD_SIZE));
-  return [encodeHex([body, ...compressed]), encodeHex(coordinates)];
+  return [encodeHex([body, ...compressed]), encodePoints(points)];
+}
+
+/** Returns the arguments of `verifyParticipation`: the report, and its signature uncompressed. */
+export function encodeParticipationArguments(
+  encoded: Uint8Array | string,
+): [report: PrefixedHex, point: PrefixedHex] {
+  const { bytes, signature } = splitReport(encoded);
+  return [encodeHex([bytes]), encodePoints([decodeSignature(signature, "signature")])];
+}
+
+function encodePoints(points: readonly Point[]): PrefixedHex {
+  return encodeHex(
+    points.flatMap(getCoordinates).map((value) => numberToBytesBE(value, FIELD_SIZE)),
+  );
 }
 
 function encodeHex(parts: readonly Uint8Array[]): PrefixedHex {

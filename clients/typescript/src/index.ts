@@ -16,7 +16,13 @@ export {
 } from "./client.ts";
 export { isSameHash } from "./encoding.ts";
 export { type EndpointFailure, EndpointsError, type ErrorCode, PelagicError } from "./errors.ts";
-export { encodeCertificateArguments, encodeConstructorArguments, type PrefixedHex } from "./evm.ts";
+export {
+  encodeCertificateArguments,
+  encodeConstructorArguments,
+  encodeParticipationArguments,
+  type PrefixedHex,
+} from "./evm.ts";
 export type { FreshnessOptions } from "./freshness.ts";
 export { type HighWaterMarkStore, WebStorageStore } from "./high-water-mark.ts";
+export { type Participation, verifyParticipation } from "./participation.ts";
 export type { RoundOutcome } from "./queries.ts";

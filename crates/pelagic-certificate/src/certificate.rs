@@ -1,10 +1,10 @@
 //! An unverified certificate and its binary encoding.
 
-use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::body::SIGNATURE_SIZE;
-use crate::{CertificateBody, CertificateError, TrustAnchor, decode_hex, decode_text};
+use crate::text::FileContents;
+use crate::{CertificateBody, CertificateError, TrustAnchor};
 
 /// A decoded certificate. It proves nothing until it is verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,14 +61,9 @@ impl Certificate {
     /// Text may have a byte order mark, and hex may be wrapped over several lines. The fields of
     /// the JSON form must agree with its `encoded` field, and its `chain_id` with `anchor`.
     pub fn parse(contents: &[u8], anchor: &TrustAnchor) -> Result<Self, CertificateError> {
-        // The binary form is never text: the high byte of `committee_size` is a control character.
-        let is_printable = |character: char| !character.is_control() || character.is_whitespace();
-        match decode_text(contents) {
-            Some(text) if text.trim_start().starts_with('{') => Self::parse_json(&text, anchor),
-            Some(text) if text.chars().all(is_printable) => {
-                Self::decode(&decode_hex(&text.split_whitespace().collect::<String>())?)
-            }
-            _ => Self::decode(contents),
+        match FileContents::parse(contents)? {
+            FileContents::Json(text) => Self::parse_json(&text, anchor),
+            FileContents::Binary(bytes) => Self::decode(&bytes),
         }
     }
 }

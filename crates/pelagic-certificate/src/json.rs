@@ -53,12 +53,12 @@ struct CertificateListJson {
 impl Certificate {
     /// Parses the JSON form. Only `encoded` is required; other fields must agree with it.
     pub fn parse_json(text: &str, anchor: &TrustAnchor) -> Result<Self, CertificateError> {
-        parse_document::<CertificateJson>(text)?.into_certificate(anchor)
+        parse_certificates::<CertificateJson>(text)?.into_certificate(anchor)
     }
 
     /// Parses `{"certificates": [...]}` with the rules of [`Self::parse_json`].
     pub fn parse_json_list(text: &str, anchor: &TrustAnchor) -> Result<Vec<Self>, CertificateError> {
-        let list = parse_document::<CertificateListJson>(text)?;
+        let list = parse_certificates::<CertificateListJson>(text)?;
         list.certificates.into_iter().map(|json| json.into_certificate(anchor)).collect()
     }
 
@@ -148,14 +148,19 @@ fn deserialize_present<'a, D: Deserializer<'a>, T: Deserialize<'a>>(
     T::deserialize(deserializer).map(Some)
 }
 
-fn parse_document<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, CertificateError> {
+fn parse_certificates<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, CertificateError> {
+    parse_document(text).map_err(|message| CertificateError::InvalidJson { message })
+}
+
+/// The error is a message that repeats no string of `text`.
+pub(crate) fn parse_document<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
     serde_json::from_str(text).map_err(|error| {
         // A server's string may quote the credentials of its URL.
         let mut message = error.to_string();
         if let Some((start, end)) = message.find(" \"").zip(message.rfind('"')) {
             message.replace_range(start..=end, "");
         }
-        CertificateError::InvalidJson { message }
+        message
     })
 }
 

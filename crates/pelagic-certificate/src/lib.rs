@@ -23,6 +23,7 @@ mod certificate;
 mod committee;
 mod error;
 mod json;
+mod participation;
 mod text;
 mod verification;
 
@@ -34,5 +35,9 @@ pub use body::{
 pub use certificate::Certificate;
 pub use committee::{compute_committee_root, compute_member_path, compute_path_root};
 pub use error::{AnchorError, CertificateError};
+pub use participation::{
+    MAX_PARTICIPATION_SIZE, MAX_SCORE, Participation, ParticipationBody, ParticipationError,
+    VerifiedParticipation, compute_min_witness_count,
+};
 pub use text::{HexError, MAX_FILE_SIZE, decode_hex, decode_hex_array, decode_text, encode_hex};
 pub use verification::{FinalCertificate, VerifiedCertificate, verify_final_certificates};

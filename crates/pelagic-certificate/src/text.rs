@@ -22,6 +22,27 @@ pub enum HexError {
     WrongLength { length: usize, expected: usize },
 }
 
+/// A signed object as users save it.
+pub(crate) enum FileContents<'a> {
+    Json(Cow<'a, str>),
+    /// The file's bytes, or those of its hex, which may be wrapped over several lines.
+    Binary(Cow<'a, [u8]>),
+}
+
+impl<'a> FileContents<'a> {
+    pub(crate) fn parse(contents: &'a [u8]) -> Result<Self, HexError> {
+        // A binary form is never text: the high byte of `committee_size` is a control character.
+        let is_printable = |character: char| !character.is_control() || character.is_whitespace();
+        Ok(match decode_text(contents) {
+            Some(text) if text.trim_start().starts_with('{') => Self::Json(text),
+            Some(text) if text.chars().all(is_printable) => {
+                Self::Binary(decode_hex(&text.split_whitespace().collect::<String>())?.into())
+            }
+            _ => Self::Binary(contents.into()),
+        })
+    }
+}
+
 /// Encodes `bytes` as lower-case hex with no prefix.
 pub fn encode_hex(bytes: &[u8]) -> String {
     const_hex::encode(bytes)

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use pelagic_certificate::{CertificateBody, FinalCertificate, TrustAnchor};
+use pelagic_certificate::{CertificateBody, FinalCertificate, TrustAnchor, VerifiedParticipation};
 
 use crate::endpoint_set::EndpointSet;
 use crate::high_water_mark::HighWaterMark;
-use crate::queries::{HeightQuery, LatestQuery, PageQuery, QueryContext, RoundQuery};
+use crate::queries::{HeightQuery, LatestQuery, PageQuery, ParticipationQuery, QueryContext, RoundQuery};
 use crate::verifier::Verifier;
 use crate::{ClientError, ClientOptions, Endpoint, EndpointError, HedgeDelay, RoundOutcome};
 
@@ -154,6 +154,11 @@ impl Client {
             self.raise_high_water_mark(certificate).await?;
         }
         Ok(outcome)
+    }
+
+    /// Returns a participation report of `epoch`, or `None` if no endpoint has one.
+    pub async fn get_participation(&self, epoch: u64) -> Result<Option<VerifiedParticipation>, ClientError> {
+        self.endpoints.select_answer(ParticipationQuery { context: self.create_context()?, epoch }).await
     }
 
     /// Returns up to `limit` certificates from height `from`, and at most one page.

@@ -70,6 +70,6 @@ pub use freshness::Freshness;
 pub use hedge_delay::HedgeDelay;
 pub use json_size::estimate_decoded_size;
 pub use options::{ClientOptions, DEFAULT_GRACE_PERIOD};
-pub use pelagic_certificate::{FinalCertificate, TrustAnchor};
+pub use pelagic_certificate::{FinalCertificate, TrustAnchor, VerifiedParticipation};
 pub use queries::RoundOutcome;
 pub use watcher::Watcher;

@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, CertificateBody, FinalCertificate, decode_hex};
+use pelagic_certificate::{
+    Certificate, CertificateBody, FinalCertificate, Participation, VerifiedParticipation, decode_hex,
+};
 
 use crate::endpoint::run_with_timeout;
 use crate::endpoint_set::{Query, Rank};
@@ -251,6 +253,44 @@ impl Query for RoundQuery {
                     self.check_round(&certificate, Ordering::Less)?;
                 }
                 Ok((ABSENT, RoundOutcome::Pending))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn verify_response(&self, response: Self::Response) -> Result<Self::Answer, EndpointError> {
+        Ok(response)
+    }
+}
+
+/// Asks for the participation report of `epoch`. The answer is `None` if the endpoint has none.
+#[derive(Clone)]
+pub(crate) struct ParticipationQuery {
+    pub(crate) context: QueryContext,
+    pub(crate) epoch: u64,
+}
+
+impl Query for ParticipationQuery {
+    type Response = Self::Answer;
+    type Answer = Option<VerifiedParticipation>;
+
+    async fn fetch_response(
+        &self,
+        endpoint: &Endpoint,
+        _is_retry: bool,
+    ) -> Result<(Rank, Self::Response), EndpointError> {
+        let (path, anchor) =
+            (format!("/v1/epochs/{}/participation", self.epoch), self.context.verifier.get_anchor());
+        match run_with_timeout(self.context.request_timeout, endpoint.fetch_body(&path, "application/json"))
+            .await
+        {
+            Ok(body) => {
+                let report = Participation::parse(&body, anchor)
+                    .and_then(|report| report.verify_epoch(anchor, self.epoch));
+                Ok((Rank::Conclusive, Some(report.map_err(EndpointError::from_malformed)?)))
+            }
+            Err(error) if matches!(error.get_code(), Some("report_pending" | "no_report")) => {
+                Ok((ABSENT, None))
             }
             Err(error) => Err(error),
         }

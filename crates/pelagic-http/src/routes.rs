@@ -23,13 +23,14 @@ use crate::headers::{IMMUTABLE, JSON, NO_STORE, SHARED_ONE_SECOND, TEXT};
 use crate::limits::ConnectionPermit;
 use crate::request::{BINARY_SUFFIX, Format, parse_integer, parse_query_integer};
 use crate::response::{ApiResponse, build_full_response};
-use crate::segments::serve_segment_file;
+use crate::segments::{serve_participation, serve_segment_file};
 use crate::state::State;
 use crate::stream::{StreamRequest, build_stream_response};
 
 const PROMETHEUS_TEXT: HeaderValue = HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
 /// A range counts against the rate limit as one more request per this many certificates.
 const CERTIFICATES_PER_REQUEST: u64 = 50;
+const PARTICIPATION_SUFFIX: &str = "/participation";
 /// A load balancer sets this header while it has other servers to try.
 const REQUIRE_READY: &str = "pelagic-require-ready";
 /// It sets this one instead if no server was ready. Another may recover, so the stream of an unready host must end.
@@ -137,7 +138,9 @@ fn can_be_outdated(result: &Result<Outcome, ApiError>) -> bool {
 
 async fn route_read(state: &State, permit: &ConnectionPermit, request: &Parts) -> Result<Outcome, ApiError> {
     let path = request.uri.path();
-    let has_bytes = |path: &&str| is_certificate_path(path) && !path.ends_with("/stream");
+    let has_bytes = |path: &&str| {
+        (is_certificate_path(path) && !path.ends_with("/stream")) || path.ends_with(PARTICIPATION_SUFFIX)
+    };
     let path = path.strip_suffix(BINARY_SUFFIX).filter(has_bytes).unwrap_or(path);
     let response = match path.strip_prefix("/v1/").map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
         Some(("certificates", "stream")) => {
@@ -195,6 +198,9 @@ async fn route_resource(
         }
         ("certificates", height) => serve_height(state, parse_integer("height", height)?, format).await,
         ("rounds", round) => serve_round(state, parse_integer("round", round)?, format).await,
+        ("epochs", suffix) if let Some(epoch) = suffix.strip_suffix(PARTICIPATION_SUFFIX) => {
+            serve_participation(state.chain.get_history()?, parse_integer("epoch", epoch)?, format)
+        }
         ("epochs", epoch) => {
             let document = state.host.get_epoch(parse_integer("epoch", epoch)?).await?;
             Ok(build_full_response(JSON, SHARED_ONE_SECOND, document.to_string()))

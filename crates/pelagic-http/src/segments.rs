@@ -1,12 +1,13 @@
-//! Serves the sealed segments under the paths of an export.
+//! Serves the sealed segments under the paths of an export, and the participation reports in their seals.
 
+use http_body_util::Either;
 use pelagic_history::{History, HistoryError};
 use pelagic_segment::{Chunk, INDEX_PATH, MANIFEST_NAME};
 
 use crate::ApiError;
-use crate::headers::{BINARY, IMMUTABLE, JSON, NO_STORE};
-use crate::request::parse_integer;
-use crate::response::{ApiResponse, build_full_response};
+use crate::headers::{BINARY, IMMUTABLE, JSON, NO_STORE, SHARED_ONE_SECOND};
+use crate::request::{Format, parse_integer};
+use crate::response::{ApiResponse, build_certificate_response, build_full_response};
 
 /// The index lists at most this many ranges, the newest ones.
 const MAX_RANGE_COUNT: usize = 1000;
@@ -42,4 +43,26 @@ pub(crate) fn serve_segment_file(
     let height_count = heights.ok_or_else(|| create_error("such chunk"))?.count();
     let bytes = Chunk { first_height, height_count, hash }.read_bytes(history).map_err(HistoryError::from)?;
     Ok(build_full_response(BINARY, IMMUTABLE, bytes.ok_or_else(|| create_error("such chunk"))?))
+}
+
+/// Answers with the participation report of `epoch`.
+pub(crate) fn serve_participation(
+    history: &History,
+    epoch: u64,
+    format: Format,
+) -> Result<ApiResponse, ApiError> {
+    let seal = history.read_epoch_seal(epoch)?.ok_or_else(|| {
+        ApiError::not_found(
+            "report_pending",
+            format!("epoch {epoch} has not ended, or this server has no seal of it yet"),
+        )
+    })?;
+    let report = seal.into_participation().ok_or_else(|| {
+        ApiError::not_found("no_report", format!("epoch {epoch} was sealed without a participation report"))
+    })?;
+    let body = match format {
+        Format::Json => report.to_json(history.get_anchor().get_chain_id()).into_bytes(),
+        Format::Binary | Format::NegotiatedBinary => report.encode(),
+    };
+    Ok(build_certificate_response(format, SHARED_ONE_SECOND, Either::Left(body.into())))
 }

@@ -254,7 +254,7 @@ fn openapi_document_matches_the_routes_and_the_certificate() {
     let (_, origin) = start_origin(1);
     let document = fetch_path(&origin, "/v1/openapi.json").parse_json();
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 22);
+    assert_eq!(paths.len(), 23);
     for (template, item) in paths {
         let path = ["{height}", "{round}", "{epoch}"]
             .iter()

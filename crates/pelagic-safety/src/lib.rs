@@ -25,6 +25,8 @@
 //! - S16: it signs that a height was not final before a nonce only with a live share of that height's epoch, and only
 //!   if it had no certificate of that or a higher height when the nonce arrived.
 //! - S17: a reserved vote leaves before its record; after a start it abstains from views 0 and 1 of the reserved heights.
+//! - S18: it signs a manifest only if each certificate under it is valid.
+//! - S19: it signs a participation report only if each score is the median of `2f + 1` or more members' signed tallies.
 
 #![allow(
     missing_docs,
@@ -36,6 +38,7 @@ mod endorsement;
 pub mod finality;
 mod keys;
 pub mod migration;
+mod participation;
 pub mod readiness;
 mod receipts;
 mod recovery;
@@ -55,6 +58,7 @@ pub use keys::secrets::{
     Acknowledgement, AggregateAcknowledgement, DealerKey, ReceiverSecret, SecretAccess, SecretName,
     StoredSecret,
 };
+pub use participation::CheckedParticipation;
 pub use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, RecoveryProof};
 pub use signer::{Delivery, ObservedNonce, Signer, SigningRequest};
 pub use signing_state::SigningState;

@@ -749,8 +749,8 @@ impl Signer {
     /// Returns this validator's ticket for `claim`. A ticket commits to nothing.
     pub fn create_ticket(&self, claim: &Claim) -> Ticket {
         assert!(
-            !matches!(claim, Claim::Acknowledgement { .. } | Claim::Aggregate { .. }),
-            "S9: an acknowledgement is no ticket"
+            !matches!(claim, Claim::Acknowledgement { .. } | Claim::Aggregate { .. } | Claim::Tally { .. }),
+            "S9, S19: an acknowledgement or a tally is no ticket"
         );
         Ticket(Bytes(
             sign_message(&self.identity.vote_key, &claim.hash_to_curve(&self.genesis.hash)).to_bytes(),

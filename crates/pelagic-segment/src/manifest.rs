@@ -2,15 +2,19 @@
 //!
 //! ```text
 //! manifest = version (1) || first_height (8) || height_count (4) || SHA-256 of each chunk
-//! seal     = manifest || signature (48)
+//! seal     = manifest || signature (48), or manifest || participation report
 //! digest   = SHA-256("PELAGIC-SEGMENT-V1" || SHA-256(chain_id) || manifest)
 //! ```
+//!
+//! A participation report contains that digest, so its signature seals the manifest too, and no server can omit it.
 
 use std::io;
 use std::ops::{Deref, RangeInclusive};
 
-use pelagic_certificate::{SIGNATURE_SIZE, TrustAnchor};
-use pelagic_crypto::bls::{HashedMessage, Signature};
+use pelagic_certificate::{
+    MAX_PARTICIPATION_SIZE, Participation, ParticipationBody, SIGNATURE_SIZE, TrustAnchor,
+};
+use pelagic_crypto::bls::HashedMessage;
 use pelagic_crypto::sha256::{Sha256, compute_sha256};
 
 use crate::{CHUNK_HEIGHT_COUNT, Chunk, MAX_SEGMENT_HEIGHT_COUNT, SegmentFile, SegmentLayout, SegmentStore};
@@ -19,7 +23,7 @@ const VERSION: u8 = 1;
 const HEADER_SIZE: usize = 1 + 8 + 4;
 /// The size limit of an encoded manifest or seal in bytes.
 pub const MAX_MANIFEST_SIZE: usize =
-    HEADER_SIZE + 32 * (MAX_SEGMENT_HEIGHT_COUNT / CHUNK_HEIGHT_COUNT) as usize + SIGNATURE_SIZE;
+    HEADER_SIZE + 32 * (MAX_SEGMENT_HEIGHT_COUNT / CHUNK_HEIGHT_COUNT) as usize + MAX_PARTICIPATION_SIZE;
 
 /// Why a manifest or seal was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,7 +50,16 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seal {
     manifest: Manifest,
-    signature: [u8; SIGNATURE_SIZE],
+    signature: SealSignature,
+}
+
+/// What follows the manifest in a seal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SealSignature {
+    /// The participation in the epoch that the segment ends, if the seal has it.
+    pub report: Option<ParticipationBody>,
+    /// On [`Manifest::compute_seal_digest`].
+    pub point: [u8; SIGNATURE_SIZE],
 }
 
 /// A verified seal, or a manifest whose certificates must be verified one by one.
@@ -76,7 +89,7 @@ impl Manifest {
         layout: &SegmentLayout,
         segment: u64,
         bytes: &[u8],
-    ) -> Result<(Self, Option<[u8; SIGNATURE_SIZE]>), ManifestError> {
+    ) -> Result<(Self, Option<SealSignature>), ManifestError> {
         let decode_fields = || {
             let (&[VERSION], rest) = bytes.split_first_chunk()? else { return None };
             let (first_height, rest) = rest.split_first_chunk()?;
@@ -85,7 +98,7 @@ impl Manifest {
             let (hashes, signature) =
                 rest.split_at_checked(32 * height_count.div_ceil(CHUNK_HEIGHT_COUNT) as usize)?;
             let manifest = Self::new(layout, segment, height_count, hashes.as_chunks().0.to_vec())?;
-            let signature = if signature.is_empty() { None } else { Some(signature.try_into().ok()?) };
+            let signature = if signature.is_empty() { None } else { Some(SealSignature::decode(signature)?) };
             (*manifest.heights.start() == u64::from_be_bytes(*first_height)
                 && (manifest.is_whole || signature.is_none()))
             .then_some((manifest, signature))
@@ -105,13 +118,26 @@ impl Manifest {
         .concat()
     }
 
-    /// Returns the message that a seal signs.
+    /// Returns the message that a seal without a participation report signs.
     pub fn compute_digest(&self, chain_id: &str) -> [u8; 32] {
         Sha256::new()
             .chain(b"PELAGIC-SEGMENT-V1")
             .chain(compute_sha256(chain_id.as_bytes()))
             .chain(self.encode())
             .finalize()
+    }
+
+    /// Returns the message that a seal with `report` signs, unless that names another manifest.
+    pub fn compute_seal_digest(
+        &self,
+        chain_id: &str,
+        report: Option<&ParticipationBody>,
+    ) -> Option<[u8; 32]> {
+        let digest = self.compute_digest(chain_id);
+        match report {
+            Some(report) => (report.manifest_digest == digest).then(|| report.compute_digest(chain_id)),
+            None => Some(digest),
+        }
     }
 
     /// Returns the index of the segment.
@@ -144,16 +170,36 @@ impl Manifest {
     }
 }
 
+impl SealSignature {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        Some(match bytes.try_into() {
+            Ok(point) => Self { report: None, point },
+            Err(_) => {
+                let Participation { body, signature } = Participation::decode(bytes).ok()?;
+                Self { report: Some(body), point: signature }
+            }
+        })
+    }
+}
+
+impl From<[u8; SIGNATURE_SIZE]> for SealSignature {
+    fn from(point: [u8; SIGNATURE_SIZE]) -> Self {
+        Self { report: None, point }
+    }
+}
+
 impl Seal {
     /// Verifies `signature` on `manifest`.
     pub fn verify_signature(
         manifest: Manifest,
-        signature: [u8; SIGNATURE_SIZE],
+        signature: impl Into<SealSignature>,
         anchor: &TrustAnchor,
     ) -> Result<Self, ManifestError> {
-        let message = HashedMessage::hash(&manifest.compute_digest(anchor.get_chain_id()));
-        let is_valid = Signature::from_bytes(&signature)
-            .is_ok_and(|signature| anchor.get_group_key().verify_signature(&message, &signature));
+        let signature = signature.into();
+        let digest = manifest.compute_seal_digest(anchor.get_chain_id(), signature.report.as_ref());
+        let is_valid = digest.is_some_and(|digest| {
+            anchor.get_group_key().verify_encoded(&HashedMessage::hash(&digest), &signature.point, None)
+        });
         if !is_valid || !manifest.is_whole {
             return Err(ManifestError::InvalidSignature { segment: manifest.segment });
         }
@@ -186,7 +232,13 @@ impl Seal {
 
     /// Returns the manifest and the signature.
     pub fn encode(&self) -> Vec<u8> {
-        [&self.manifest.encode()[..], &self.signature].concat()
+        let report = self.signature.report.as_ref().map(ParticipationBody::encode);
+        [&self.manifest.encode()[..], &report.unwrap_or_default(), &self.signature.point].concat()
+    }
+
+    /// Returns the participation report, if the seal has one.
+    pub fn into_participation(self) -> Option<Participation> {
+        Some(Participation { body: self.signature.report?, signature: self.signature.point })
     }
 }
 

@@ -42,6 +42,7 @@ pub mod sharing;
 pub mod sharing_with_open;
 pub mod statement;
 pub mod store;
+pub mod tally;
 #[cfg(any(test, feature = "test-support"))]
 pub mod test_support;
 pub mod verified;

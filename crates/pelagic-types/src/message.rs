@@ -16,6 +16,7 @@ use super::identifiers::{CeremonyId, Height, InstanceId, LogPosition, Position, 
 use super::object::ObjectId;
 use super::report::Step;
 use super::statement::{QuorumCertificate, Statement, Ticket, Value, Vote};
+use super::tally::Tally;
 
 /// The version of this module's encoding.
 pub const WIRE_VERSION: u32 = 8;
@@ -78,11 +79,16 @@ pub enum Message {
 #[allow(clippy::large_enum_variant, reason = "`Message` boxes it")]
 pub enum SegmentMessage {
     /// Asks for a signature on the encoded `manifest`, with a share of `sharing`. The sender serves its chunks.
-    Proposal { segment: u64, manifest: Vec<u8>, sharing: Hash },
-    /// The answer to the proposal whose manifest has this `digest` (S18).
+    /// With `tallies`, an encoded [`super::tally::TallySet`], it asks for one on the participation report that they yield.
+    Proposal { segment: u64, manifest: Vec<u8>, tallies: Option<Vec<u8>>, sharing: Hash },
+    /// The answer to the proposal whose seal signs this `digest` (S18, S19).
     Signature { segment: u64, digest: Hash, sharing: Hash, signature: MemberSignature },
     /// The sender serves a seal of `segment`.
     Sealed { segment: u64 },
+    /// Asks a member of `epoch` for its tally, once that epoch has ended.
+    TallyRequest { epoch: u64 },
+    /// The sender's tally of `epoch`, if it has one. A leaver sends it unasked, as a guest.
+    Tally { epoch: u64, tally: Option<Tally> },
 }
 
 /// The statement that `next_height` was not final before `nonce` existed (S16).

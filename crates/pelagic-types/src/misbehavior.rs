@@ -30,6 +30,8 @@ pub enum Misbehavior {
     InvalidAttestation,
     #[error("invalid signature on the manifest of segment {0}")]
     InvalidSegmentSignature(u64),
+    #[error("invalid tally of the epoch that ends with segment {0}")]
+    InvalidTally(u64),
     #[error(transparent)]
     InvalidManifest(#[from] pelagic_segment::ManifestError),
     #[error("invalid chunk: {0}")]

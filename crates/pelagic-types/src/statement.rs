@@ -61,6 +61,8 @@ pub enum Claim {
     Candidate { committee_root: Hash, position: LogPosition },
     /// The signer has stored sub-shares that yield its share of this sharing, which covers its ceremony (K11).
     Aggregate { transcript_root: Hash },
+    /// The signer has observed these scores as a witness of `epoch` (S19).
+    Tally { epoch: u64, scores_hash: Hash },
 }
 
 /// A compressed signature on a [`Claim`]. It is unique, so its hash is a random number that only the signer can predict.

@@ -147,7 +147,12 @@ impl ServerArguments {
         run_requests(fetch_first_document(self.list_endpoints()?, name))
     }
 
-    fn list_endpoints(&self) -> Result<Vec<Endpoint>> {
+    /// Reads `anchor_path`, or else the trust anchor of the devnet.
+    pub fn select_anchor(&self, anchor_path: Option<&Path>) -> Result<TrustAnchor> {
+        select_anchor(anchor_path, &self.directory)
+    }
+
+    pub fn list_endpoints(&self) -> Result<Vec<Endpoint>> {
         if !self.urls.is_empty() {
             return Ok(self.urls.clone());
         }
@@ -169,7 +174,7 @@ pub fn select_anchor(anchor_path: Option<&Path>, directory: &Path) -> Result<Tru
 
 impl ClientArguments {
     fn read_anchor(&self) -> Result<TrustAnchor> {
-        select_anchor(self.anchor.as_deref(), &self.servers.directory)
+        self.servers.select_anchor(self.anchor.as_deref())
     }
 
     fn create_client(&self, anchor: &TrustAnchor, endpoints: Vec<Endpoint>) -> Result<Client> {
@@ -214,7 +219,7 @@ impl WatchArguments {
 }
 
 /// Runs `future`, and then abandons its requests: a name lookup can block for many seconds.
-fn run_requests<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+pub fn run_requests<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let result = runtime.block_on(future);
     runtime.shutdown_background();

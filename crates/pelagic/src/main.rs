@@ -16,6 +16,7 @@ mod keys;
 mod local_node;
 mod members;
 mod migrate;
+mod participation;
 mod progress;
 mod roster;
 mod runtime;
@@ -75,6 +76,8 @@ enum Command {
     VerifyTranscript(verify::TranscriptArguments),
     /// Verify offline a proof of misbehavior, and print what it shows
     VerifyEvidence(evidence::VerifyEvidenceArguments),
+    /// Verify a participation report offline, and print its scores
+    VerifyParticipation(participation::VerifyParticipationArguments),
     /// Fetch and verify one certificate
     Get(client::GetArguments),
     /// Follow the stream of certificates, verifying each
@@ -83,6 +86,8 @@ enum Command {
     Status(client::StatusArguments),
     /// Show the reachability, share and participation of each member
     Members(members::MembersArguments),
+    /// Fetch and verify the group-signed participation report of an epoch
+    Participation(participation::ParticipationArguments),
     /// Show how a node saw a recent or slow height become final, and which members it awaited
     Explain(explain::ExplainArguments),
     /// List the evidence of misbehavior that a node holds, or print one proof
@@ -168,6 +173,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Status(arguments) => client::run_status(&arguments),
         Command::Explain(arguments) => explain::run_explain(&arguments),
         Command::Members(arguments) => members::run_members(&arguments),
+        Command::Participation(arguments) => participation::run_participation(&arguments),
+        Command::VerifyParticipation(arguments) => participation::run_verify_participation(&arguments),
         Command::Evidence(arguments) => evidence::run_evidence(&arguments),
         Command::VerifyEvidence(arguments) => evidence::run_verify_evidence(&arguments),
         Command::Audit(arguments) => audit::run_audit(&arguments),

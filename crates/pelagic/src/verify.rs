@@ -64,7 +64,7 @@ pub fn verify_argument(argument: &Path, anchor: &TrustAnchor) -> Result<Verified
 }
 
 /// Returns the contents that `argument` names or is, cut just past the size limit.
-fn read_argument(argument: &Path) -> Result<Vec<u8>> {
+pub fn read_argument(argument: &Path) -> Result<Vec<u8>> {
     let is_hex = |text: &&str| {
         !matches!(
             decode_hex(&text.split_whitespace().collect::<String>()),

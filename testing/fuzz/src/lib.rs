@@ -7,6 +7,7 @@ mod documents;
 mod evidence;
 mod files;
 mod network;
+mod participation;
 mod points;
 mod properties;
 mod protocol;
@@ -16,6 +17,7 @@ pub use ceremony::{check_bundle, check_complaint, check_completion, check_dealin
 pub use documents::{check_anchor, check_certificate, check_genesis, check_roster};
 pub use evidence::check_evidence;
 pub use files::{check_history, check_journal};
+pub use participation::check_participation;
 pub use pelagic_http::check_websocket;
 pub use pelagic_sentry::check_sentry_input;
 pub use pelagic_transport::check_datagram;
@@ -35,6 +37,7 @@ pub fn generate_seeds() -> Vec<Seed> {
         documents::generate_seeds(),
         evidence::generate_seeds(),
         files::generate_seeds(),
+        participation::generate_seeds(),
         points::generate_seeds(),
         protocol::generate_seeds(),
         // A request to connect to 127.0.0.1:7400.

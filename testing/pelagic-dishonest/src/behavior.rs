@@ -17,6 +17,7 @@ use crate::replies::{FalseStatus, UselessReplies};
 use crate::segments::ForgedSegments;
 use crate::signatures::{BadSignatures, DoubleVotes, FalseAcknowledgements, OldShares};
 use crate::strategy::Strategy;
+use crate::tallies::FalseTallies;
 use crate::views::{DeadlockTarget, FalseDeadlocks, ForkingProposer, LateLocks, ObstructingProposer};
 
 /// How a [`crate::DishonestValidator`] deviates from the protocol. A `percent` above 100 counts as 100.
@@ -55,6 +56,8 @@ pub enum Behavior {
     FalseStatus,
     /// Proposes manifests with an invalid certificate, signs none validly, and serves corrupted seals and chunks.
     ForgedSegments,
+    /// Signs inverted tallies, and proposes participation reports from no, too few, forged or the worst tallies.
+    FalseTallies,
     /// Complains about every dealer.
     FalseComplaints,
     /// Sends valid curve points that are not its partial signatures.
@@ -211,7 +214,8 @@ impl Behavior {
             }
             Self::UselessReplies => box_all![UselessReplies::default()],
             Self::FalseStatus => box_all![FalseStatus],
-            Self::ForgedSegments => box_all![ForgedSegments::default()],
+            Self::ForgedSegments => box_all![FalseTallies, ForgedSegments::default()],
+            Self::FalseTallies => box_all![FalseTallies],
             Self::FalseComplaints => box_all![FalseComplaints::default()],
             Self::BadPartials => box_all![BadSignatures::Random(Partials)],
             Self::CancellingPartials => box_all![BadSignatures::Cancelling],

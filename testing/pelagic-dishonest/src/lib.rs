@@ -17,6 +17,7 @@ mod replies;
 mod segments;
 mod signatures;
 mod strategy;
+mod tallies;
 mod validator;
 mod views;
 

@@ -54,7 +54,9 @@ impl Strategy for ForgedSegments {
                     *manifest = self.forge_manifest(context, *segment, manifest).unwrap_or_default()
                 }
                 SegmentMessage::Signature { signature, .. } => signature.point.0[95] ^= 1,
-                SegmentMessage::Sealed { .. } => {}
+                SegmentMessage::Sealed { .. }
+                | SegmentMessage::TallyRequest { .. }
+                | SegmentMessage::Tally { .. } => {}
             },
             Message::Response { request: Request::SegmentSeal(_) | Request::Chunk { .. }, payload } => {
                 let index = context.draw_index(payload.len());

@@ -257,7 +257,7 @@ impl Run {
                     .collect(),
                 true,
             ),
-            Behavior::ForgedSegments => {
+            Behavior::ForgedSegments | Behavior::FalseTallies => {
                 let mut claims = self.iterate_sent().filter(|sent| matches!(&sent.message, Some(Message::Segment(message)) if matches!(**message, SegmentMessage::Sealed { .. })));
                 claims.next().is_some() && count("invalid_messages") > 0 || count("forged_chunks") > 0
             }

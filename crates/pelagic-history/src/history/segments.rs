@@ -52,6 +52,12 @@ impl History {
         Ok(Seal::read_from(self, &self.get_segment_layout(), segment)?)
     }
 
+    /// Returns the stored seal of the last segment of `epoch`, which has the epoch's participation report if any does.
+    pub fn read_epoch_seal(&self, epoch: u64) -> Result<Option<Seal>, HistoryError> {
+        let Some(last_height) = self.get_anchor().compute_handoff_height(epoch) else { return Ok(None) };
+        self.read_seal(self.get_segment_layout().compute_segment(last_height))
+    }
+
     /// Deletes the seal of `segment`.
     pub fn delete_seal(&self, segment: u64) -> Result<(), HistoryError> {
         self.get_writer()?;

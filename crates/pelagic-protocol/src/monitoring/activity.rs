@@ -20,7 +20,7 @@ use crate::context::Context;
 /// With fewer samples, one missed height would look like an absence.
 const MIN_SAMPLE_COUNT: u32 = 4;
 const MAX_SAMPLE_COUNT: usize = 16;
-/// Bounds the memory while a long backlog becomes final before the first deadline.
+/// Bounds the memory while a long backlog becomes final before the first deadline. The window bounds the open heights.
 const MAX_OPEN_SAMPLE_COUNT: usize = 256;
 
 struct Sample {
@@ -43,7 +43,7 @@ pub(crate) struct Activity {
     open_samples: BTreeMap<Height, Sample>,
     /// Newest first. Here `has_voted` includes the bitmap.
     closed_samples: VecDeque<Sample>,
-    /// The recent heights whose collectors have been ranked.
+    /// The open heights whose collectors have been ranked.
     seen_heights: BTreeSet<Height>,
     /// The committee of `highest_height`, which indexes `members`.
     committee: Arc<Committee>,
@@ -84,22 +84,37 @@ impl Activity {
         }
     }
 
-    /// Records an unverified vote from member `index` of `committee`, at a `height` near the final one.
-    pub fn record_vote(&mut self, context: &Context, committee: &Arc<Committee>, index: u16, height: Height) {
+    /// Records an unverified vote from member `index` of `committee`, at a `height` near the final one. The first vote at a
+    /// height that `is_open` starts its sample, which no vote at another height can evict or restart.
+    pub fn record_vote(
+        &mut self,
+        context: &Context,
+        (committee, index): (&Arc<Committee>, u16),
+        height: Height,
+        is_open: bool,
+    ) {
         self.record_last_votes(committee, [index], height);
-        let is_new = self.seen_heights.insert(height);
-        if self.seen_heights.len() > MAX_OPEN_SAMPLE_COUNT {
-            self.seen_heights.pop_first();
-        }
-        if is_new && list_vote_witnesses(context, committee, height).contains(&context.own_peer) {
+        if is_open
+            && self.seen_heights.insert(height)
+            && list_vote_witnesses(context, committee, height).contains(&context.own_peer)
+        {
             let has_voted = vec![false; committee.get_size().into()];
             self.open_samples
                 .insert(height, Sample { committee: committee.clone(), has_voted, finality: None });
             if self.open_samples.len() > MAX_OPEN_SAMPLE_COUNT {
-                self.open_samples.pop_first();
+                self.open_samples
+                    .first_entry()
+                    .filter(|entry| entry.get().finality.is_some())
+                    .map(|entry| entry.remove());
             }
         }
         self.record_late_vote(context.now, &committee.get_peer(index), height);
+    }
+
+    /// Forgets the heights up to `final_height`, except the samples that await their deadline.
+    pub fn prune_heights(&mut self, final_height: Height) {
+        self.seen_heights.extract_if(..=final_height, |_| true).for_each(drop);
+        self.open_samples.extract_if(..=final_height, |_, sample| sample.finality.is_none()).for_each(drop);
     }
 
     /// Records that `peer` had the block of `height`, if that height is sampled and its deadline has not passed.
@@ -141,12 +156,12 @@ impl Activity {
         }
     }
 
-    /// Counts the samples whose deadline has passed.
-    pub fn close_samples(&mut self, now: Duration) {
+    /// Counts the samples whose deadline has passed, and passes the height and the voters of each to `visit_sample`.
+    pub fn close_samples(&mut self, now: Duration, mut visit_sample: impl FnMut(Height, &[bool])) {
         let is_due = |_: &Height, sample: &mut Sample| {
             sample.finality.as_ref().is_some_and(|(deadline, _)| now > *deadline)
         };
-        for (_, mut sample) in self.open_samples.extract_if(.., is_due) {
+        for (height, mut sample) in self.open_samples.extract_if(.., is_due) {
             // Below a quorum, it is this validator that has missed votes.
             if sample.has_voted.iter().filter(|has_voted| **has_voted).count() < sample.committee.get_quorum()
             {
@@ -159,6 +174,7 @@ impl Activity {
             for (index, has_voted) in sample.iterate_votes(&self.committee) {
                 self.members[index].missed_vote_count += u64::from(!has_voted);
             }
+            visit_sample(height, &sample.has_voted);
             self.closed_samples.truncate(MAX_SAMPLE_COUNT - 1);
             self.closed_samples.push_front(sample);
         }
@@ -215,17 +231,43 @@ mod tests {
             heights.iter().zip([(3, 0b0111), (3, 0b0111), (2, 0b0111), (3, 0b1011), (3, 0b0111)])
         {
             (0..vote_count)
-                .for_each(|index| activity.record_vote(&context, committee, index, Height(height)));
+                .for_each(|index| activity.record_vote(&context, (committee, index), Height(height), true));
             let body = CertificateBody { height, signer_bitmap: vec![bitmap], ..body.clone() };
             activity.record_final(Duration::ZERO, committee, &body);
         }
         activity.record_late_vote(VOTE_TIMEOUT, &fixture.get_peer(3), Height(heights[0]));
-        activity.close_samples(VOTE_TIMEOUT);
+        activity.close_samples(VOTE_TIMEOUT, |_, _| {});
         assert_eq!(activity.compute_participation(committee), [None; 4]);
         activity.record_late_vote(VOTE_TIMEOUT + MILLISECOND, &fixture.get_peer(3), Height(heights[1]));
-        activity.close_samples(VOTE_TIMEOUT + MILLISECOND);
+        activity.close_samples(VOTE_TIMEOUT + MILLISECOND, |_, _| {});
         assert_eq!(activity.compute_participation(committee), [1.0, 1.0, 1.0, 0.5].map(Some));
         assert_eq!([0, 3].map(|index| activity.count_missed_votes(&fixture.get_peer(index))), [0, 2]);
+    }
+
+    #[test]
+    fn votes_at_many_later_heights_neither_evict_nor_restart_a_sample() {
+        let fixture = Fixture::new(4);
+        let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
+        let mut activity = Activity::new(committee.clone(), VOTE_TIMEOUT);
+        let is_sampled = |height: &u64| {
+            list_vote_witnesses(&context, committee, Height(*height)).contains(&context.own_peer)
+        };
+        let height = (1..).find(is_sampled).unwrap();
+        activity.record_vote(&context, (committee, 0), Height(height), true);
+        for later_height in (height + 1..).filter(is_sampled).take(2 * MAX_OPEN_SAMPLE_COUNT) {
+            activity.record_vote(&context, (committee, 3), Height(later_height), true);
+        }
+        (1..4).for_each(|index| activity.record_vote(&context, (committee, index), Height(height), true));
+        let body = fixture.create_final(1).into_inner().body;
+        activity.record_final(
+            Duration::ZERO,
+            committee,
+            &CertificateBody { height, signer_bitmap: vec![0b1110], ..body },
+        );
+        let mut samples = Vec::new();
+        activity
+            .close_samples(2 * VOTE_TIMEOUT, |height, has_voted| samples.push((height, has_voted.to_vec())));
+        assert_eq!(samples, [(Height(height), vec![true; 4])]);
     }
 
     #[test]

@@ -1,6 +1,9 @@
 //! The results of this component's background jobs.
 
+use pelagic_certificate::ParticipationBody;
+use pelagic_safety::CheckedParticipation;
 use pelagic_segment::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, Fingerprints};
+use pelagic_types::bytes::Hash;
 use pelagic_types::identifiers::PeerId;
 
 use crate::job::JobResult;
@@ -19,6 +22,24 @@ pub(crate) enum SegmentResult {
         segment: u64,
         invalid_senders: Vec<PeerId>,
         is_stored: bool,
+    },
+    /// The `committee_root` of `epoch`, unless the record is missing.
+    RootRead {
+        epoch: u64,
+        root: Option<Hash>,
+    },
+    /// The report of an own proposal with its encoded tallies, unless too few are valid. Each invalid one has its witness.
+    ReportBuilt {
+        segment: u64,
+        epoch: u64,
+        report: Option<(ParticipationBody, Vec<u8>)>,
+        invalid_witnesses: Vec<(u16, PeerId)>,
+    },
+    /// The report of the review with this transfer, unless its tallies are invalid or `lacks_record`.
+    TalliesChecked {
+        transfer_id: u64,
+        report: Option<CheckedParticipation>,
+        lacks_record: bool,
     },
     /// A copied seal is durable.
     SealStored {

@@ -7,6 +7,7 @@ mod jobs;
 mod proposer;
 mod reviewer;
 mod schedule;
+mod tallies;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -25,8 +26,10 @@ use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::store::Store;
 use proposer::Proposer;
 use rangemap::RangeInclusiveSet;
-use reviewer::Reviewer;
+use reviewer::{ReviewRequest, Reviewer};
 use schedule::{Selection, Turns, find_outside};
+pub(crate) use tallies::REPORTED_EPOCH_COUNT;
+use tallies::Tallies;
 use transfer::Transfer;
 
 use crate::context::Context;
@@ -36,6 +39,8 @@ use crate::timer::Timer;
 
 /// How many complete segments are being sealed at once, and how long each may keep an older one waiting.
 const SEALING_WINDOW: (usize, Duration) = (4, Duration::from_secs(600));
+/// The interval between two repetitions of a request doubles from one turn at most this often.
+const MAX_DOUBLING_COUNT: u32 = 4;
 
 pub(crate) struct Segments {
     layout: SegmentLayout,
@@ -47,6 +52,7 @@ pub(crate) struct Segments {
     copier: Copier,
     proposer: Proposer,
     reviewer: Reviewer,
+    tallies: Tallies,
 }
 
 impl Segments {
@@ -64,6 +70,7 @@ impl Segments {
             copier: Copier::default(),
             proposer: Proposer::default(),
             reviewer: Reviewer::default(),
+            tallies: Tallies::new(context.genesis.schedule),
         })
     }
 
@@ -85,6 +92,17 @@ impl Segments {
         self.start_times.remove(&segment);
         self.copier.remove_segment(segment);
         self.reviewer.remove_segment(segment);
+        self.tallies.remove_segment(segment);
+    }
+
+    /// Signs and serves the result of `compute_scores` for each epoch that has ended. It precedes [`Self::advance_segments`].
+    pub fn advance_tallies(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        compute_scores: impl Fn(u64) -> Option<Vec<u8>>,
+    ) {
+        self.tallies.advance_epochs(context, replica, compute_scores);
     }
 
     /// Continues the copies, proposals and reviews. Returns the heights that the backfill by signatures must leave to it.
@@ -118,8 +136,8 @@ impl Segments {
                 due.push(segment);
             }
         }
-        self.proposer.advance_proposals(context, replica, &turns, &due);
-        self.reviewer.advance_reviews(context, replica, downloader);
+        self.proposer.advance_proposals(context, replica, &turns, &mut self.tallies, &due);
+        self.reviewer.advance_reviews(context, replica, downloader, &mut self.tallies);
         incomplete.remove(ended_count..=u64::MAX);
         self.copier.advance_copies(context, ledger, downloader, self.layout, &incomplete, &sought)
     }
@@ -136,7 +154,7 @@ impl Segments {
             SegmentMessage::Proposal { segment, .. } if self.sealed.contains(&segment) => {
                 context.send_message([peer], SegmentMessage::Sealed { segment })
             }
-            SegmentMessage::Proposal { segment, manifest, sharing } => {
+            SegmentMessage::Proposal { segment, manifest, tallies, sharing } => {
                 let (manifest, _) = pelagic_segment::Manifest::decode(&self.layout, segment, &manifest)?;
                 if !manifest.is_whole() || !replica.get_ledger().stores_heights(&manifest.get_heights()) {
                     return Ok(());
@@ -145,13 +163,8 @@ impl Segments {
                 let turns = Turns::new(context, replica, self.layout);
                 let delay = turns.compute_review_delay(&peer, segment);
                 if peer == context.own_peer || delay.is_some_and(|delay| context.now >= start_time + delay) {
-                    self.reviewer.handle_proposal(
-                        context.now,
-                        turns.get_turn_duration(),
-                        peer,
-                        manifest,
-                        sharing,
-                    );
+                    let request = ReviewRequest { proposer: peer, manifest, tallies, sharing, start_time };
+                    self.reviewer.handle_proposal(context.now, turns.get_turn_duration(), request);
                 }
             }
             SegmentMessage::Signature { segment, digest, sharing, signature } => {
@@ -161,6 +174,12 @@ impl Segments {
                 self.copier.record_hint(segment, peer)
             }
             SegmentMessage::Sealed { .. } => {}
+            SegmentMessage::TallyRequest { epoch } => self.tallies.handle_request(context, peer, epoch),
+            SegmentMessage::Tally { epoch, tally } => {
+                if !self.tallies.handle_answer(&peer, epoch, tally) {
+                    return Ok(());
+                }
+            }
         }
         context.schedule_control();
         Ok(())
@@ -202,6 +221,17 @@ impl Segments {
                     self.record_seal(segment);
                     context.send_paced(context.admitted_peers.to_vec(), SegmentMessage::Sealed { segment });
                 }
+            }
+            SegmentResult::RootRead { epoch, root } => self.tallies.handle_root(epoch, root),
+            SegmentResult::ReportBuilt { segment, epoch, report, invalid_witnesses } => {
+                self.proposer.handle_report(segment, report);
+                for (witness, peer) in invalid_witnesses {
+                    self.tallies.discard_tally(epoch, witness);
+                    context.report_misbehavior(peer, Misbehavior::InvalidTally(segment));
+                }
+            }
+            SegmentResult::TalliesChecked { transfer_id, report, lacks_record } => {
+                self.reviewer.handle_report(context, transfer_id, report, lacks_record)
             }
             SegmentResult::SealStored { segment } => self.record_seal(segment),
             SegmentResult::Transferred { transfer_id, outcome } => {

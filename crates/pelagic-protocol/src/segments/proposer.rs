@@ -5,8 +5,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_certificate::ParticipationBody;
 use pelagic_crypto::bls::HashedMessage;
-use pelagic_segment::{CHUNK_HEIGHT_COUNT, Chunk, Manifest, Seal, SegmentLayout};
+use pelagic_segment::{CHUNK_HEIGHT_COUNT, Chunk, Manifest, Seal, SealSignature, SegmentLayout};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::combiner::{Combiner, Keys};
 use pelagic_types::committee::Committee;
@@ -14,21 +15,23 @@ use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::{MemberSignature, SegmentMessage};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::store::StoredSegments;
+use pelagic_types::tally::TallySet;
 
+use super::MAX_DOUBLING_COUNT;
 use super::jobs::{JOB_CHUNK_COUNT, SegmentResult};
 use super::schedule::Turns;
+use super::tallies::{Evidence, Tallies};
 use crate::context::Context;
 use crate::job::JobQueue;
 use crate::replica::{Progress, Replica};
 use crate::timer::Timer;
 
-/// The interval between two repetitions doubles from one turn at most this often.
-const MAX_DOUBLING_COUNT: u32 = 4;
-
 #[derive(Default)]
 struct Proposal {
     /// Its chunks so far, ascending.
     chunks: Vec<Chunk>,
+    /// The participation report that names its manifest, and the encoded tallies that yield it.
+    report: Option<(ParticipationBody, Vec<u8>)>,
     is_job_running: bool,
     collection: Option<Collection>,
 }
@@ -36,6 +39,7 @@ struct Proposal {
 /// The signatures on one manifest under one sharing.
 struct Collection {
     manifest: Manifest,
+    report: Option<(ParticipationBody, Vec<u8>)>,
     digest: Hash,
     sharing: Hash,
     committee: Arc<Committee>,
@@ -63,6 +67,7 @@ impl Proposer {
         context: &mut Context,
         replica: &Replica,
         turns: &Turns,
+        tallies: &mut Tallies,
         due: &[u64],
     ) {
         let epoch = replica.get_certifying_epoch();
@@ -74,18 +79,35 @@ impl Proposer {
             if proposal.is_job_running {
                 continue;
             }
-            if proposal.collection.is_none() {
-                proposal.collection =
-                    proposal.poll_manifest(context, turns.get_layout(), segment).map(|manifest| Collection {
-                        digest: Bytes(manifest.compute_digest(&context.genesis.chain_id)),
-                        manifest,
-                        sharing: epoch.get_newest_sharing(),
-                        committee: epoch.committee.clone(),
-                        signatures: BTreeMap::new(),
-                        is_combined: false,
-                        repeat_at: context.now,
-                        repeat_count: 0,
-                    });
+            if proposal.collection.as_ref().is_none_or(|collection| collection.report.is_none()) {
+                // The tallies arrive while the records are hashed.
+                let evidence = tallies.poll_evidence(context, segment, turns.get_turn_duration());
+                let Some(manifest) = proposal.poll_manifest(context, turns.get_layout(), segment) else {
+                    continue;
+                };
+                match evidence {
+                    _ if proposal.report.is_some() => {}
+                    Evidence::Pending => continue,
+                    Evidence::Sufficient { epoch, committee, tallies } => {
+                        proposal.is_job_running = true;
+                        spawn_report_job(context, &manifest, (epoch, committee), tallies);
+                        continue;
+                    }
+                    Evidence::Insufficient => {}
+                }
+                let report = proposal.report.as_ref().map(|(report, _)| report);
+                let digest = manifest.compute_seal_digest(&context.genesis.chain_id, report);
+                proposal.collection.get_or_insert_with(|| Collection {
+                    digest: Bytes(digest.expect("`report` was built for `manifest`")),
+                    manifest,
+                    report: proposal.report.clone(),
+                    sharing: epoch.get_newest_sharing(),
+                    committee: epoch.committee.clone(),
+                    signatures: BTreeMap::new(),
+                    is_combined: false,
+                    repeat_at: context.now,
+                    repeat_count: 0,
+                });
             }
             let Some(collection) = &mut proposal.collection else { continue };
             if collection.repeat_count > MAX_DOUBLING_COUNT && context.now >= collection.repeat_at {
@@ -104,6 +126,13 @@ impl Proposer {
         let Some(proposal) = self.proposals.get_mut(&segment) else { return };
         proposal.is_job_running = false;
         proposal.chunks.extend(chunks.into_iter().flatten());
+    }
+
+    /// Must be called for each [`SegmentResult::ReportBuilt`]. A report replaces the proposal without one.
+    pub fn handle_report(&mut self, segment: u64, report: Option<(ParticipationBody, Vec<u8>)>) {
+        let Some(proposal) = self.proposals.get_mut(&segment) else { return };
+        proposal.collection.take_if(|_| report.is_some());
+        (proposal.is_job_running, proposal.report) = (false, report);
     }
 
     /// Takes in the `signature` of `peer` on the digest under the sharing.
@@ -163,6 +192,26 @@ impl Proposal {
     }
 }
 
+/// Verifies `tallies`, and builds the report of the valid ones that names `manifest`.
+fn spawn_report_job(
+    context: &mut Context,
+    manifest: &Manifest,
+    (epoch, committee): (u64, Arc<Committee>),
+    mut tallies: TallySet,
+) {
+    let (segment, genesis_hash) = (manifest.get_segment(), context.genesis.hash);
+    let manifest_digest = manifest.compute_digest(&context.genesis.chain_id);
+    context.spawn_job(JobQueue::Arithmetic, move |_| {
+        let invalid = tallies.0.extract_if(.., |witness, tally| {
+            !tally.verify_signature(&genesis_hash, epoch, &committee, *witness)
+        });
+        let invalid_witnesses = invalid.map(|(witness, _)| (witness, committee.get_peer(witness))).collect();
+        let report =
+            tallies.build_report(epoch, &committee, manifest_digest).map(|report| (report, tallies.encode()));
+        Ok(SegmentResult::ReportBuilt { segment, epoch, report, invalid_witnesses })
+    });
+}
+
 impl Collection {
     /// Sends the manifest to the members that have not signed it, if that is due.
     fn repeat_proposal(&mut self, context: &mut Context, turn_duration: Duration) {
@@ -174,8 +223,14 @@ impl Collection {
             self.repeat_count += 1;
             let members = (0..self.committee.get_size()).filter(|index| !self.signatures.contains_key(index));
             let (segment, manifest) = (self.manifest.get_segment(), self.manifest.encode());
-            let message = SegmentMessage::Proposal { segment, manifest, sharing: self.sharing };
-            context.send_paced(members.map(|index| self.committee.get_peer(index)), message);
+            let tallies = self.report.as_ref().map(|(_, tallies)| tallies.clone());
+            // The tallies of a large committee can exceed what a paced broadcast assumes.
+            let spacing = Duration::from_secs(tallies.as_ref().map_or(0, Vec::len) as u64)
+                / context.pace.get_upload_rate().cost_per_second.max(1);
+            let recipients = Vec::from_iter(members.map(|index| self.committee.get_peer(index)));
+            self.repeat_at += spacing * recipients.len() as u32;
+            let message = SegmentMessage::Proposal { segment, manifest, tallies, sharing: self.sharing };
+            context.send_spaced(recipients, message, spacing);
         }
     }
 
@@ -188,6 +243,7 @@ impl Collection {
         self.is_combined = true;
         let (manifest, digest, committee) = (self.manifest.clone(), self.digest, self.committee.clone());
         let (signatures, mut rng) = (Vec::from_iter(self.signatures.clone()), context.get_rng().fork());
+        let report = self.report.as_ref().map(|(report, _)| report.clone());
         context.spawn_job(JobQueue::Storage, move |store| {
             let keys = Keys::Shares {
                 group_key: anchor.get_group_key(),
@@ -204,7 +260,12 @@ impl Collection {
             let ((combination, invalid_indices), segment) =
                 (combiner.combine_signatures(&signatures), manifest.get_segment());
             let seal = combination.and_then(|combination| {
-                Seal::verify_signature(manifest, combination.signature.0, &anchor).ok()
+                Seal::verify_signature(
+                    manifest,
+                    SealSignature { report, point: combination.signature.0 },
+                    &anchor,
+                )
+                .ok()
             });
             seal.iter().try_for_each(|seal| seal.write_to(&StoredSegments(store)))?;
             let invalid_senders =

@@ -28,8 +28,10 @@ impl Validator {
 
     /// Returns whether the control log has reached the epoch of the highest final height.
     fn advance_catch_up(&mut self) -> bool {
-        let Self { context, replica, catch_up, downloader, .. } = self;
+        let Self { context, replica, catch_up, downloader, observer, .. } = self;
         replica.record_highest_final();
+        let attendance = observer.advance_attendance(context, replica);
+        catch_up.segments.advance_tallies(context, replica, |epoch| attendance.compute_scores(epoch));
         let is_log_current = catch_up.advance_log(context, replica, downloader);
         catch_up.advance_recovery(context, replica, downloader, is_log_current);
         catch_up.publish_height(context, replica);

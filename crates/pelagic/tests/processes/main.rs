@@ -23,6 +23,7 @@ mod identities;
 mod interrupted_ceremonies;
 mod live_upgrade;
 mod operation;
+mod participation;
 mod paths;
 mod protection;
 mod readiness;

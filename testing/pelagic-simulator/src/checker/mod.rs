@@ -265,7 +265,7 @@ impl Checker {
         {
             self.manifests.record_forged_chunk(cluster, index, hash);
         }
-        self.manifests.check_message(cluster, index, &message);
+        self.manifests.check_message(cluster, &self.log, index, &message);
         let certificate = match &message {
             Message::Agreement(message) => match &**message {
                 AgreementMessage::Outcome { outcome: Outcome::Certificate(certificate), .. }

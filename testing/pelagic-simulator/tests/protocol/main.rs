@@ -13,6 +13,7 @@ mod group_key;
 mod hints;
 mod latency;
 mod overload;
+mod participation;
 mod paused_proposers;
 mod pipelined_views;
 mod refreshes;

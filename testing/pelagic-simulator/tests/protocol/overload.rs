@@ -355,9 +355,7 @@ fn start_ceremonies_on_the_slowest_links(seed: u64) -> Simulation {
     })
 }
 
-/// Expected to fail, since two late heights exceed P6's 1% in one run.
 #[test]
-#[should_panic(expected = "P6: ")]
 fn ceremonies_on_the_slowest_links_keep_finality_within_its_limit() {
     (0..10).for_each(|seed| assert_timely_rounds(&mut start_ceremonies_on_the_slowest_links(seed), 200));
 }

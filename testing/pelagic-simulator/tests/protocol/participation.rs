@@ -1,0 +1,184 @@
+//! The participation reports in the seals (S19, G4).
+
+use std::time::Duration;
+
+use pelagic_certificate::ParticipationBody;
+use pelagic_dishonest::Behavior;
+use pelagic_protocol::types::message::{Message, SegmentMessage};
+use pelagic_protocol::types::statement::contains_index;
+use pelagic_protocol::types::store::StoredSegments;
+use pelagic_segment::Seal;
+use pelagic_simulator::{Geography, Parameters, Role, Simulation};
+
+use crate::support::*;
+
+const EPOCH_LENGTH: u64 = 60;
+
+/// Returns `committee_size` members in three regions, whose round trips are up to 220 ms.
+fn create_parameters(committee_size: usize) -> Parameters {
+    Parameters {
+        committee_size,
+        epoch_length: EPOCH_LENGTH,
+        phase_window_ms: 1000,
+        regional_loss_probability: Some(0.0),
+        max_backlog: 1000,
+        is_synchronous: true,
+        ..Parameters::new_fault_free(1)
+    }
+}
+
+fn read_seal(simulation: &Simulation, index: usize, epoch: u64) -> Option<Seal> {
+    let (store, schedule) =
+        (StoredSegments(simulation.nodes[index].get_store()), simulation.genesis.schedule);
+    Seal::read_from(&store, &schedule.get_segment_layout(), epoch).unwrap()
+}
+
+/// Returns the verified report in the seal of `epoch` that node `index` comes to store, if that has one.
+#[track_caller]
+fn wait_for_report(simulation: &mut Simulation, index: usize, epoch: u64) -> Option<ParticipationBody> {
+    wait_for_height(simulation, (epoch + 1) * simulation.parameters.epoch_length);
+    wait_until(simulation, |simulation| read_seal(simulation, index, epoch).is_some());
+    let report = read_seal(simulation, index, epoch)?.into_participation()?;
+    let report = report.verify_epoch(simulation.nodes[index].anchor.as_ref().unwrap(), epoch).unwrap();
+    assert_eq!(report.body.committee_root, simulation.get_committee(epoch).unwrap().get_root().0);
+    Some(report.body.clone())
+}
+
+/// Returns in how many bitmaps of `epoch` at node 0 `member` is.
+fn count_bitmaps(simulation: &Simulation, epoch: u64, member: u16) -> usize {
+    let length = simulation.parameters.epoch_length;
+    let certificates =
+        (1..=length).map(|offset| simulation.nodes[0].read_certificate(epoch * length + offset));
+    certificates
+        .filter(|certificate| contains_index(&certificate.as_ref().unwrap().body.signer_bitmap, member))
+        .count()
+}
+
+#[test]
+fn member_outside_every_bitmap_scores_100_and_a_late_or_absent_one_scores_0() {
+    let mut simulation = Simulation::new(create_parameters(10));
+    wait_for_height(&mut simulation, EPOCH_LENGTH - 10);
+    simulation.nodes[7].block_delay = Some(Duration::from_millis(700));
+    simulation.nodes[8].block_delay = Some(Duration::from_secs(3));
+    simulation.crash_node(9);
+    let report = wait_for_report(&mut simulation, 0, 1).unwrap();
+    assert_eq!(report.scores, [100, 100, 100, 100, 100, 100, 100, 100, 0, 0]);
+    assert_eq!((report.witness_count, count_bitmaps(&simulation, 1, 7)), (9, 0));
+}
+
+#[test]
+fn distant_members_score_99_with_short_rounds_and_packet_loss() {
+    let mut simulation = Simulation::new(Parameters {
+        round_interval_ms: 50,
+        epoch_length: 500,
+        geography: Geography::EightSites,
+        regional_loss_probability: Some(0.01),
+        ..create_parameters(10)
+    });
+    let report = wait_for_report(&mut simulation, 0, 0).unwrap();
+    assert!(report.scores.iter().all(|score| *score >= 99), "{report:?}");
+    assert!((0..10).any(|member| count_bitmaps(&simulation, 0, member) < 250));
+}
+
+#[test]
+fn dishonest_witnesses_proposers_and_collectors_change_no_score_and_suppress_no_report() {
+    let collector_behaviors = [
+        Behavior::SilentCollector,
+        Behavior::SelectiveCollector { percent: 60 },
+        Behavior::EquivocatingCollector,
+    ];
+    let create_role = |behavior| Role::Dishonest(Behavior::Combined(vec![behavior, Behavior::FalseTallies]));
+    let faulty_roles = collector_behaviors.map(create_role).into();
+    let mut simulation = Simulation::new(Parameters { faulty_roles, ..create_parameters(10) });
+    let correct = Vec::from_iter((0..10).filter(|index| simulation.nodes[*index].role == Role::Correct));
+    let [late, distant, observer, ..] = correct[..] else { panic!("seven members are correct") };
+    simulation.nodes[late].block_delay = Some(Duration::from_secs(3));
+    simulation.nodes[distant].block_delay = Some(Duration::from_millis(600));
+    let traffic = record_traffic(&mut simulation, |_| true);
+    let mut false_proposal_count = 0;
+    for epoch in 0..6 {
+        let report = wait_for_report(&mut simulation, observer, epoch).unwrap();
+        for &index in &correct {
+            assert_eq!(report.scores[index], if index == late { 0 } else { 100 }, "{report:?}");
+        }
+        false_proposal_count += (traffic.take().iter())
+            .filter(|(envelope, message)| is_proposal(message) && !correct.contains(&envelope.sender))
+            .count();
+    }
+    assert!(false_proposal_count > 0);
+}
+
+fn is_proposal(message: &Message) -> bool {
+    matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Proposal { .. }))
+}
+
+#[test]
+fn rolling_restart_keeps_every_witness_and_one_that_was_mostly_down_abstains() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 200, ..create_parameters(7) });
+    wait_for_height(&mut simulation, 1);
+    simulation.crash_node(6);
+    for index in 0..6 {
+        wait_for_height(&mut simulation, 110 + 8 * index as u64);
+        simulation.crash_node(index);
+        simulation.start_node(index);
+    }
+    wait_for_height(&mut simulation, 160);
+    simulation.start_node(6);
+    let report = wait_for_report(&mut simulation, 6, 0).unwrap();
+    assert_eq!(report.witness_count, 6);
+    assert!(report.scores[..6].iter().all(|score| *score >= 95), "{report:?}");
+    assert!((10..=30).contains(&report.scores[6]), "member 6 ran for a fifth of the epoch: {report:?}");
+}
+
+/// One of four members leaves with each epoch, and one withholds its tallies, so each report needs the leaver's.
+#[test]
+fn leavers_are_witnesses_and_joiners_and_new_disks_serve_earlier_reports() {
+    let mut simulation = Simulation::new(Parameters { churn_probability: 1.0, ..create_parameters(4) });
+    wait_for_height(&mut simulation, EPOCH_LENGTH - 1);
+    let list_members =
+        |simulation: &Simulation, epoch| simulation.list_members(simulation.get_committee(epoch).unwrap());
+    let (members, successors) = (list_members(&simulation, 0), list_members(&simulation, 1));
+    let stayers = Vec::from_iter(members.into_iter().filter(|index| successors.contains(index)));
+    let [withholder, observer, rebuilt] = stayers[..] else { panic!("the roster replaces one member") };
+    simulation.parameters.churn_probability = 0.0;
+    simulation.set_message_filter(move |envelope| {
+        envelope.sender != withholder
+            || !matches!(Message::decode(&envelope.payload), Ok(Message::Segment(_)))
+    });
+    let report = wait_for_report(&mut simulation, observer, 0).unwrap();
+    assert_eq!(report.scores, [100; 4]);
+
+    simulation.set_message_filter(|_| true);
+    wait_for_height(&mut simulation, 3 * EPOCH_LENGTH);
+    simulation.nodes[rebuilt].role = Role::UnreliableDisk;
+    simulation.crash_node(rebuilt);
+    simulation.wipe_disk(rebuilt);
+    simulation.start_node(rebuilt);
+    let joiner = simulation.add_joiner();
+    for index in [rebuilt, joiner] {
+        assert_eq!(wait_for_report(&mut simulation, index, 0).unwrap().scores, [100; 4]);
+    }
+}
+
+#[test]
+fn epoch_that_carries_over_has_a_report() {
+    let mut simulation = Simulation::new(create_parameters(4));
+    wait_for_height(&mut simulation, 1);
+    record_traffic(&mut simulation, |message| !matches!(message, Message::Ceremony(_)));
+    assert_eq!(wait_for_report(&mut simulation, 0, 1).unwrap().scores, [100; 4]);
+    assert_eq!(simulation.nodes[0].get_status().unwrap().carried_over, Some(true));
+}
+
+#[test]
+fn late_tallies_still_make_a_report_and_lost_ones_delay_only_the_seal() {
+    let mut simulation = Simulation::new(create_parameters(4));
+    let is_no_tally = |message: &Message| !matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Tally { .. }));
+    record_traffic(&mut simulation, is_no_tally);
+    wait_for_height(&mut simulation, EPOCH_LENGTH + 15);
+    assert!((0..4).all(|index| read_seal(&simulation, index, 0).is_none()));
+    record_traffic(&mut simulation, |_| true);
+    assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().scores, [100; 4]);
+    record_traffic(&mut simulation, is_no_tally);
+    assert_eq!(wait_for_report(&mut simulation, 0, 1), None);
+    assert_eq!(simulation.get_counter("late_heights"), 0);
+}
