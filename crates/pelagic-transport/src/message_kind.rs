@@ -73,8 +73,12 @@ mod tests {
 
     #[test]
     fn names_each_kind_and_wraps_only_the_small_messages_between_members() {
-        let create_proposal =
-            |size| SegmentMessage::Proposal { segment: 0, manifest: vec![0; size], sharing: Hash::ZERO };
+        let create_proposal = |size| SegmentMessage::Proposal {
+            segment: 0,
+            manifest: vec![0; size],
+            tallies: None,
+            sharing: Hash::ZERO,
+        };
         let cases: [(Message, _, _); 10] = [
             (Message::LateVote { height: Height(1) }, "agreement", false),
             (Contribution::default().into(), "ceremony", true),
