@@ -130,7 +130,7 @@ fn rolling_restart_keeps_every_witness_and_one_that_was_mostly_down_abstains() {
     assert!((10..=30).contains(&report.scores[6]), "member 6 ran for a fifth of the epoch: {report:?}");
 }
 
-/// One of four members leaves with each epoch, and one withholds its tallies, so each report needs the leaver's.
+/// One of four members leaves and gets no request, and one withholds its tally, so the report needs the leaver to send its own.
 #[test]
 fn leavers_are_witnesses_and_joiners_and_new_disks_serve_earlier_reports() {
     let mut simulation = Simulation::new(Parameters { churn_probability: 1.0, ..create_parameters(4) });
@@ -138,11 +138,12 @@ fn leavers_are_witnesses_and_joiners_and_new_disks_serve_earlier_reports() {
     let list_members =
         |simulation: &Simulation, epoch| simulation.list_members(simulation.get_committee(epoch).unwrap());
     let (members, successors) = (list_members(&simulation, 0), list_members(&simulation, 1));
+    let leaver = *members.iter().find(|index| !successors.contains(index)).unwrap();
     let stayers = Vec::from_iter(members.into_iter().filter(|index| successors.contains(index)));
     let [withholder, observer, rebuilt] = stayers[..] else { panic!("the roster replaces one member") };
     simulation.parameters.churn_probability = 0.0;
     simulation.set_message_filter(move |envelope| {
-        envelope.sender != withholder
+        (envelope.sender != withholder && envelope.recipient != leaver)
             || !matches!(Message::decode(&envelope.payload), Ok(Message::Segment(_)))
     });
     let report = wait_for_report(&mut simulation, observer, 0).unwrap();
