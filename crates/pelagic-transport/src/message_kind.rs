@@ -1,7 +1,7 @@
 //! The kinds of messages, by their first byte: for the metrics, and for the choice of a lane.
 
 use pelagic_types::identifiers::PeerId;
-use pelagic_types::message::{Lane, Message};
+use pelagic_types::message::{Lane, Message, SegmentMessage};
 
 use crate::TransportEvent;
 
@@ -46,7 +46,8 @@ pub(crate) fn classify_message(message: &[u8]) -> usize {
 /// handled, and its answer needs no stream.
 pub(crate) fn wrap_background_message(payload: &[u8]) -> Option<Vec<u8>> {
     let is_between_members = || match Message::decode(payload) {
-        Ok(Message::Ceremony(_) | Message::Segment(_)) => true,
+        Ok(Message::Ceremony(_)) => true,
+        Ok(Message::Segment(message)) => !matches!(*message, SegmentMessage::LeaverTally { .. }),
         Ok(Message::Request(request)) => request.is_peer_specific(),
         _ => false,
     };
@@ -67,7 +68,9 @@ pub(crate) fn create_message_event(peer: PeerId, lane: Lane, mut payload: Vec<u8
 mod tests {
     use pelagic_types::bytes::{Bytes, Hash};
     use pelagic_types::identifiers::{CeremonyId, Height};
-    use pelagic_types::message::{Challenge, Contribution, Inventory, Request, SegmentMessage};
+    use pelagic_types::message::{Challenge, Contribution, Inventory, Request};
+    use pelagic_types::statement::Ticket;
+    use pelagic_types::tally::Tally;
 
     use super::*;
 
@@ -79,7 +82,8 @@ mod tests {
             tallies: None,
             sharing: Hash::ZERO,
         };
-        let cases: [(Message, _, _); 10] = [
+        let tally = Tally { scores: Vec::new(), signature: Ticket(Bytes([0; 48])) };
+        let cases: [(Message, _, _); 11] = [
             (Message::LateVote { height: Height(1) }, "agreement", false),
             (Contribution::default().into(), "ceremony", true),
             (Message::Inventory(Inventory::default()), "inventory", false),
@@ -88,6 +92,7 @@ mod tests {
             (Message::Request(Request::Dealing(Hash::ZERO)), "request", false),
             (Message::Refusal(Request::GenesisSeal), "response", false),
             (Message::Challenge(Challenge { nonce: Hash::ZERO, next_height: Height(1) }), "freshness", false),
+            (SegmentMessage::LeaverTally { epoch: 0, tally }.into(), "segment", false),
             (create_proposal(8000).into(), "segment", true),
             (create_proposal(8192).into(), "segment", false),
         ];

@@ -87,8 +87,10 @@ pub enum SegmentMessage {
     Sealed { segment: u64 },
     /// Asks a member of `epoch` for its tally, once that epoch has ended.
     TallyRequest { epoch: u64 },
-    /// The sender's tally of `epoch`, if it has one. A leaver sends it unasked, as a guest.
+    /// The sender's tally of `epoch`, if it has one.
     Tally { epoch: u64, tally: Option<Tally> },
+    /// The same, unasked, from a member that has left with `epoch`. It is the only one of these that a guest may send.
+    LeaverTally { epoch: u64, tally: Tally },
 }
 
 /// The statement that `next_height` was not final before `nonce` existed (S16).

@@ -56,7 +56,8 @@ impl Strategy for ForgedSegments {
                 SegmentMessage::Signature { signature, .. } => signature.point.0[95] ^= 1,
                 SegmentMessage::Sealed { .. }
                 | SegmentMessage::TallyRequest { .. }
-                | SegmentMessage::Tally { .. } => {}
+                | SegmentMessage::Tally { .. }
+                | SegmentMessage::LeaverTally { .. } => {}
             },
             Message::Response { request: Request::SegmentSeal(_) | Request::Chunk { .. }, payload } => {
                 let index = context.draw_index(payload.len());

@@ -43,7 +43,8 @@ impl Strategy for FalseTallies {
     fn alter_message(&mut self, context: &mut Context, mut outgoing: Outgoing) {
         if let Message::Segment(message) = &mut outgoing.message {
             match &mut **message {
-                SegmentMessage::Tally { epoch, tally: Some(tally) } => {
+                SegmentMessage::Tally { epoch, tally: Some(tally) }
+                | SegmentMessage::LeaverTally { epoch, tally } => {
                     let scores = invert_scores(&tally.scores);
                     let claim = Tally::build_claim(*epoch, &scores).hash_to_curve(&context.genesis.hash);
                     let signature = Ticket(Bytes(sign_message(&context.keys.vote_key, &claim).to_bytes()));

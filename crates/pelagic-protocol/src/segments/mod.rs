@@ -176,9 +176,12 @@ impl Segments {
             SegmentMessage::Sealed { .. } => {}
             SegmentMessage::TallyRequest { epoch } => self.tallies.handle_request(context, peer, epoch),
             SegmentMessage::Tally { epoch, tally } => {
-                if !self.tallies.handle_answer(&peer, epoch, tally) {
-                    return Ok(());
-                }
+                self.tallies.handle_answer(context, &peer, epoch, tally)
+            }
+            SegmentMessage::LeaverTally { epoch, tally } => {
+                // Any guest can send this, so only a new tally causes a control pass.
+                self.tallies.handle_answer(context, &peer, epoch, Some(tally));
+                return Ok(());
             }
         }
         context.schedule_control();

@@ -131,17 +131,16 @@ impl Tallies {
         }
     }
 
-    /// Keeps the first answer of `peer`, if it is a member of `epoch`. Returns whether it is new.
-    pub fn handle_answer(&mut self, peer: &PeerId, epoch: u64, tally: Option<Tally>) -> bool {
+    /// Keeps the first answer of `peer`, if it is a member of `epoch`.
+    pub fn handle_answer(&mut self, context: &mut Context, peer: &PeerId, epoch: u64, tally: Option<Tally>) {
         if let Some(EpochTallies { committee: CommitteeState::Loaded(committee), answers, .. }) =
             self.epochs.get_mut(&epoch)
             && let Some(witness) = committee.find_index(peer)
             && !answers.contains_key(&witness)
         {
             answers.insert(witness, tally.filter(|tally| tally.is_well_formed(committee)));
-            return true;
+            context.schedule_control();
         }
-        false
     }
 
     /// Must be called for each [`SegmentResult::RootRead`].
@@ -246,13 +245,13 @@ impl EpochTallies {
     /// Sends the own tally to the next committee, if this validator has left with `epoch` and so cannot be asked.
     fn push_tally(&mut self, context: &mut Context, replica: &Replica, epoch: u64) {
         let (successors, interval) = (replica.get_certifying_epoch(), context.get_repeat_interval());
-        if self.own_tally.is_some()
+        if let Some(tally) = &self.own_tally
             && self.push_count < PUSH_COUNT
             && successors.own_index.is_none()
             && context.poll_interval(Timer::Control, &mut self.push_at, interval)
         {
             self.push_count += 1;
-            let message = SegmentMessage::Tally { epoch, tally: self.own_tally.clone() };
+            let message = SegmentMessage::LeaverTally { epoch, tally: tally.clone() };
             context.send_paced(successors.committee.iterate_peers(), message);
         }
     }

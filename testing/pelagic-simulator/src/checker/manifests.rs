@@ -47,7 +47,10 @@ impl Manifests {
             SegmentMessage::Proposal { segment, manifest, tallies, .. } => {
                 self.record_proposal(cluster, log, index, *segment, manifest, tallies.as_deref());
             }
-            SegmentMessage::Tally { epoch, tally: Some(tally) } if !cluster.nodes[index].is_dishonest() => {
+            SegmentMessage::Tally { epoch, tally: Some(tally) }
+            | SegmentMessage::LeaverTally { epoch, tally }
+                if !cluster.nodes[index].is_dishonest() =>
+            {
                 self.honest_tallies.entry(*epoch).or_default().insert(tally.scores.clone());
             }
             SegmentMessage::Signature { segment, digest, .. } if !cluster.nodes[index].is_dishonest() => {
