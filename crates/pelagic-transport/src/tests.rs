@@ -2,6 +2,7 @@
 
 mod idle_streams;
 mod saturation;
+mod sentries;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -52,6 +53,17 @@ impl TestNode {
         address: SocketAddr,
         handle: &Handle,
     ) -> Self {
+        Self::start_with_tunnel(key_byte, max_round_trip, retained_streams, address, handle, None)
+    }
+
+    fn start_with_tunnel(
+        key_byte: u8,
+        max_round_trip: Duration,
+        retained_streams: usize,
+        address: SocketAddr,
+        handle: &Handle,
+        tunnel: Option<Arc<dyn Tunnel>>,
+    ) -> Self {
         let credentials = Arc::new(Credentials {
             client_url: None,
             key_pair: KeyPair::new(&X25519SecretKey::from_bytes([key_byte; 32])),
@@ -68,7 +80,7 @@ impl TestNode {
         };
         let (datagram_socket, listener) = (0..100).find_map(|_| bind_sockets()).expect("a port is free");
         let config = TransportConfig {
-            tunnel: None,
+            tunnel,
             credentials,
             datagram_socket,
             socket_limits: SocketLimits {

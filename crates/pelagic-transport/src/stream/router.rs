@@ -192,7 +192,7 @@ impl Router {
     }
 
     /// Closes `connection`, which either side has found idle. On the Certification lane, its session remains.
-    pub(super) fn suspend_connection(self: &Arc<Self>, peer: PeerId, connection: &Arc<Connection>) {
+    pub(crate) fn suspend_connection(self: &Arc<Self>, peer: PeerId, connection: &Arc<Connection>) {
         let is_idle = |other: &Arc<Connection>| Arc::ptr_eq(other, connection);
         let process = self.certification.is_none().then_some(connection.process);
         self.access_table(|table| table.close_idle(Instant::now(), peer, is_idle, process));
