@@ -27,6 +27,7 @@ ADDRESS_CHANGE = Procedure("membership.md", "Changing an address", 2)
 LEAVING = Procedure("membership.md", "Leaving", 1)
 RETURNING = Procedure("membership.md", "Returning", 1)
 ROSTER = Procedure("membership.md", "Submitting a roster", 1)
+SENTRY = Procedure("sentries.md", "Setup", 3)
 VALIDATOR_RECOVERY = Procedure("disaster-recovery.md", "Validators", 6)
 RELAY_RECOVERY = Procedure("disaster-recovery.md", "Relays", 1)
 CLIENT_RECOVERY = Procedure("disaster-recovery.md", "Clients", 1)
@@ -146,6 +147,15 @@ class Scenario:
         wait_until_active()
         self._peers.pop().stop_node()
         self.check_operator_signs()
+
+    def hide_validator(self) -> None:
+        """A sentry on the same machine takes over the listed address."""
+        run_shell("systemctl stop pelagic-node")
+        key = json.loads(read_identity())["transport_key"]
+        SENTRY.run_block(0, transport_key=key, private_address="127.0.0.2")
+        run_shell(SENTRY.get_block(1).replace('"10.0.0.11:7403", "10.0.0.12:7403"', '"127.0.0.2:7403"'))
+        self.check_operator_signs()
+        assert get_property("pelagic-sentry", "NRestarts") == "0"
 
     def start_bridge(self) -> None:
         RELAY.run_block(0)
@@ -281,7 +291,12 @@ def main() -> None:
     scenario = Scenario()
     # Each part has its own machine, and they run in parallel.
     steps_by_part: dict[str, list[Callable[[], None]]] = {
-        "membership": [scenario.change_address, scenario.leave_committee, scenario.return_to_committee],
+        "membership": [
+            scenario.change_address,
+            scenario.leave_committee,
+            scenario.return_to_committee,
+            scenario.hide_validator,
+        ],
         "recovery": [
             scenario.leave_committee,
             scenario.return_to_committee,
