@@ -57,7 +57,6 @@ pub struct SentryOptions {
     pub metrics_listen: Option<SocketAddr>,
 }
 
-/// The error does not quote `text`, which may be a secret key by mistake.
 fn parse_key(text: &str) -> Result<PeerId, &'static str> {
     text.trim()
         .parse()
