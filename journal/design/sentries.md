@@ -44,8 +44,7 @@ connection. Authentication is Noise XN from `snow`, in which the responder has n
   would have counted as the validator's own rejection, with its backoff.
 - **Failure is counted in heartbeats, relative to the other sentries.** A paused validator thus blames nobody, and the last
   sentry gets 5 s.
-- **Datagrams leave through the sentry of the last Certification handshake.** The first plan was the oldest session. A sentry that
-  has lost only its uplink would have stayed that forever.
+- **A session's datagrams leave through the sentry of its stream.** If that sentry loses its uplink, the stream is replaced, and they follow.
 - **A paused sentry's kernel accepts connections**, and a handshake may wait 120 s. So T16 shortens that where another address exists.
   It is the only change for validators without sentries, and applies only to names with several addresses of one family.
 - **The client API is not forwarded.** Its requests would come from loopback, which passes `operator_networks` and defeats the
@@ -69,6 +68,9 @@ With 1,000 open streams the remaining sentry had 2,017 descriptors and 7.9 MB of
 
 ## Wrong guesses
 
+- At first all datagrams left through the sentry of the last handshake. In one of about ten runs of the process test, a hidden
+  validator then stayed on TCP for 180 s. The likely cause, found by reading: that handshake's connection had ended, so nothing
+  replaced it when its sentry lost the uplink.
 - The test on real processes was expected to fail without T16, and without closing a failed sentry's streams. It passed, because
   the hidden validator's own dials and the watchdogs recover too, only later. `pelagic-transport/src/tests/sentries.rs` now tests each
   mechanism, and each test was seen to fail without it.

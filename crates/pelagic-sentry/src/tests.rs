@@ -8,7 +8,6 @@ use std::time::Duration;
 use pelagic_crypto::x25519::X25519SecretKey;
 use pelagic_transport::{KeyPair, Tunnel, bind_datagram_socket, create_socket};
 use pelagic_types::identifiers::PeerId;
-use pelagic_types::message::Lane;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::Handle;
@@ -272,13 +271,22 @@ async fn leaves_a_sentry_that_stops_answering_for_another() {
             break stream;
         }
     };
-    let route_failure = validator.watch_route(&stream, Lane::Certification);
-    assert_eq!(validator.encapsulate_datagram(peer_address, &[1]).unwrap().0, address);
+    let route_failure = validator.watch_route(&stream, Some(1));
+    // A later session through the other sentry moves no datagrams but its own.
+    let other_stream = loop {
+        let stream = validator.connect_socket(peer_address).await.unwrap();
+        if stream.peer_addr().unwrap() != address {
+            break stream;
+        }
+    };
+    drop(validator.watch_route(&other_stream, Some(2)));
+    let find_sentry = |id: u64| validator.encapsulate_datagram(peer_address, &id.to_be_bytes()).unwrap().0;
+    assert_eq!([1, 2].map(find_sentry), [address, sentry.validator_listen]);
 
     stop_sender.send(()).unwrap();
     await_with_timeout(async { tokio::join!(route_failure, validator.wait_for_failure()) }).await;
     assert!(validator.list_faults()[0].starts_with("`sentries` entry 0 is disconnected"));
-    assert_eq!(validator.encapsulate_datagram(peer_address, &[1]).unwrap().0, sentry.validator_listen);
+    assert_eq!(find_sentry(1), sentry.validator_listen);
     let stream = validator.connect_socket(peer_address).await.unwrap();
     assert_eq!(stream.peer_addr().unwrap(), sentry.validator_listen);
     drop(peer_listener);

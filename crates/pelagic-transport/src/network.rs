@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use pelagic_types::message::Lane;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -28,8 +27,8 @@ pub trait Tunnel: Send + Sync {
     fn accept_connection(&self) -> BoxFuture<'_, (TcpStream, SocketAddr)>;
     /// Returns the address of the peer at the other end of `stream`.
     fn get_remote_address(&self, stream: &TcpStream) -> Option<SocketAddr>;
-    /// Records that a handshake of `lane` on `stream` has succeeded. The future completes when that route fails.
-    fn watch_route(&self, stream: &TcpStream, lane: Lane) -> BoxFuture<'static, ()>;
+    /// Completes when the route of `stream` fails. Datagrams that start with the big-endian `session_id` take that route too.
+    fn watch_route(&self, stream: &TcpStream, session_id: Option<u64>) -> BoxFuture<'static, ()>;
     /// Waits for the next failure of any route.
     fn wait_for_failure(&self) -> BoxFuture<'_, ()>;
     /// Returns the destination and the bytes of the datagram that delivers `bytes` to `address`, if there is a route.

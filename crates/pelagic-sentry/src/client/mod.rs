@@ -8,14 +8,14 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pelagic_connect::connect_to_any;
 use pelagic_transport::{BoxFuture, KeyPair, Tunnel};
-use pelagic_types::message::Lane;
 use prometheus_client::metrics::counter::Counter;
+use quick_cache::unsync::Cache;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
@@ -32,6 +32,7 @@ pub const SOCKETS_PER_SENTRY: usize = 64;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a lookup waits for each further sentry after one has found an address.
 const FURTHER_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_PEER_SESSION_COUNT: usize = 8192;
 const MAX_NAME_LENGTH: usize = 255;
 
 /// The sessions of a validator with its sentries.
@@ -42,8 +43,8 @@ pub struct Sentries {
     datagram_socket: UdpSocket,
     /// In the order of the configuration.
     links: watch::Sender<Vec<Link>>,
-    /// The sentry of the last Certification handshake. It is thus known to reach the peers, and sends the datagrams.
-    datagram_index: AtomicUsize,
+    /// The sentry of each peer session's stream, which also sends its datagrams. If it drops them all, that stream is replaced.
+    sentry_indices: Mutex<Cache<u64, usize>>,
     /// By descriptor. Each connection of the transport comes from here, and so replaces the entry of a closed one.
     routes: Arc<Mutex<HashMap<RawFd, Route>>>,
     incoming_sender: mpsc::Sender<(std::net::TcpStream, SocketAddr)>,
@@ -95,7 +96,7 @@ impl Sentries {
             links: watch::Sender::new(
                 addresses.iter().map(|_| Link::Down("it has not answered yet".into())).collect(),
             ),
-            datagram_index: AtomicUsize::new(0),
+            sentry_indices: Mutex::new(Cache::new(MAX_PEER_SESSION_COUNT)),
             routes: Arc::default(),
             incoming_sender,
             incoming_receiver: incoming_receiver.into(),
@@ -223,10 +224,10 @@ impl Tunnel for Sentries {
         self.find_route(stream).map(|route| route.remote_address)
     }
 
-    fn watch_route(&self, stream: &TcpStream, lane: Lane) -> BoxFuture<'static, ()> {
+    fn watch_route(&self, stream: &TcpStream, session_id: Option<u64>) -> BoxFuture<'static, ()> {
         let route = self.find_route(stream).expect("each connection of the transport has a route");
-        if lane == Lane::Certification {
-            self.datagram_index.store(route.sentry_index, Ordering::Relaxed);
+        if let Some(session_id) = session_id {
+            self.sentry_indices.lock().insert(session_id, route.sentry_index);
         }
         Box::pin(route.ended.cancelled_owned())
     }
@@ -236,7 +237,9 @@ impl Tunnel for Sentries {
     }
 
     fn encapsulate_datagram(&self, address: SocketAddr, bytes: &[u8]) -> Option<(SocketAddr, Vec<u8>)> {
-        let (links, index) = (self.links.borrow(), self.datagram_index.load(Ordering::Relaxed));
+        let session_id = bytes.first_chunk().copied().map(u64::from_be_bytes);
+        let index = session_id.and_then(|id| self.sentry_indices.lock().get(&id).copied()).unwrap_or(0);
+        let links = self.links.borrow();
         let mut sessions = links[index..].iter().chain(&links[..index]).filter_map(Link::get_session);
         let session = sessions.find(|session| !session.lacks_datagrams.load(Ordering::Relaxed))?;
         Some((session.address, session.encoder.encode_datagram(address, bytes)))

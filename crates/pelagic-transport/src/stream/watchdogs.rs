@@ -110,7 +110,9 @@ impl Watchdogs<'_> {
     /// Fails with the sentry that carries the connection, if any.
     pub(super) async fn abort_with_route(self) -> Result<(), TransportError> {
         let Some(tunnel) = &self.router.context.network.tunnel else { return std::future::pending().await };
-        tunnel.watch_route(self.connection.get_socket(), self.router.context.lane).await;
+        let keys_datagrams = self.router.context.lane == Lane::Certification;
+        let session_id = keys_datagrams.then_some(self.connection.process.session_id);
+        tunnel.watch_route(self.connection.get_socket(), session_id).await;
         self.connection.reset_on_close()?;
         Err(TransportError::create_timeout())
     }

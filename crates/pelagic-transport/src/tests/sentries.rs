@@ -36,7 +36,7 @@ impl Tunnel for TestTunnel {
         stream.peer_addr().ok()
     }
 
-    fn watch_route(&self, _: &TcpStream, _: Lane) -> BoxFuture<'static, ()> {
+    fn watch_route(&self, _: &TcpStream, _: Option<u64>) -> BoxFuture<'static, ()> {
         let mut failures = self.route_failures.subscribe();
         self.route_count.fetch_add(1, Ordering::Relaxed);
         Box::pin(async move { failures.changed().await.unwrap_or_default() })
