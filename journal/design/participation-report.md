@@ -65,3 +65,8 @@ The tallies of 1,000 members are 1,054 KB, which deflate shrinks to under 70 KB 
 
 In the simulator, 10 members on eight sites, 3 of them dishonest, with two witnesses per height and no ignored misses. Each of nine behaviors (false tallies, six kinds of collector, silence, withheld votes) ran with
 500 ms rounds and one member 600 ms late; with 50 ms rounds and that member; and with 50 ms rounds and 1% loss. In all 27 runs, every honest member had 100 in the report, and in every honest tally that was sent.
+
+On a devnet of 7 with one leaver per epoch, all five reports had 7 witnesses and every score was 100, with 500 ms and 100 ms rounds. No report of a large committee has been measured.
+
+Each of these mutations fails a test: unverified tallies, the minimum for the median, no refusal of a seal without a report, no stored counts, no abstention, no `LateVote`, no tally from a leaver,
+and the eviction of open samples. The leaver's test first passed without its message, because the first proposer can still reach a leaver for one round.
