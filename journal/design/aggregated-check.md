@@ -22,7 +22,7 @@ format changes, and a fallback deals nothing again.
 
 ## Argument
 
-This was argued before the code, and not model-checked: `pelagic-model` has no polynomials, and its acknowledgement already means "can derive the share".
+This was argued before the code. P7 and P2 were model-checked only afterward, in [the aggregation model](../../docs/design-model.md#the-aggregation-model), which found nothing.
 Let `D` be the dealers, `F` the published polynomial, and `H` the weighted sum of the correct dealers' polynomials.
 
 **P7.** An endorser requires the signature of every receiver on the transcript. A correct one has stored `q` ciphertexts whose combination is the logarithm of `F(j)`, and whose
@@ -39,8 +39,9 @@ uniform unless `q` are dishonest. None of this needs the fault bound, so a resha
 **The genesis needs more.** With `f + 1` dishonest members, the correct shares no longer determine `F`. An aggregator could then fit one through them, in the exponent, with a constant of its choice.
 So each excerpt has its dealer's constant and proof of knowledge, and every receiver checks their sum.
 
-**P8.** Every member falls back after a bounded time, whatever it has seen, and then K3 to K10 run unchanged. A draft of an aggregate is self-contained and stays valid. The
-waits grow by 1.25 of the default window.
+**P8.** Every member falls back after a bounded time, whatever it has seen, and then K3 to K10 run unchanged. A draft of an aggregate is self-contained and stays valid. At first the
+attempt had its own time, which raised the bound from 7.5 to 9 windows. It now gets only what the Open has left of K1's waits, and its `2 D` are those of the Open's tiers. Members normally register
+before the lead, so the attempt is as long as before. Running K3 beside the attempt would have cost the downloads that it saves, and shortening the acknowledgements' window would have cost encryptions.
 
 **What is lost.** A dealer outside `D` that cheats is not noticed, and neither are cheats that cancel. They harm nobody. [Archives now derive the aggregate too](../bugs/aggregate-names-false-dealing.md).
 

@@ -13,9 +13,9 @@ Keep it as the default. The review found no way for `f` members to learn or chan
 | One aggregator could make a transcript unverifiable | [fixed](../bugs/aggregate-names-false-dealing.md) |
 | A dealer without a share cost the whole timeout | fixed; the same entry |
 | No dishonest behavior acted within an attempt | Seeds draw `forged_aggregates`, and the behaviors on acknowledgements cover the aggregate's. |
-| P8 is weaker than in 0.3.0: a member that registers and then stops adds a fifth of the lead, up to 150 s | open; [the bound](../../docs/protocol/promises.md#why-f-members-cannot-prevent-a-handoff) includes it |
+| P8 is weaker than in 0.3.0: a member that registers and then stops adds a fifth of the lead, up to 150 s | fixed: the attempt shares the waits of the Open in [the bound](../../docs/protocol/promises.md#why-f-members-cannot-prevent-a-handoff) |
 | A dealer outside the first `q`, or one whose excerpt alone is invalid, is never disqualified | open; its dealing harms nobody |
-| No mutation and no model check covers K11 | open |
+| No mutation and no model check covers K11 | both do now |
 
 ## Checked by reading only
 

@@ -11,6 +11,8 @@ pub enum Invariant {
     SingleSeal,
     /// P1: each final certificate, and each correct member, has its epoch's committee and a sharing of its lineage.
     SingleLineage,
+    /// P2: the correct members' shares of an activated sharing interpolate to the group's secret.
+    SingleGroupKey,
     /// A correct member holds each final certificate or decision, unless the correct members can sign it again.
     Availability,
     /// A member knows each live sharing that was activated below its head, from where it fetches entries.

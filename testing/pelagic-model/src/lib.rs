@@ -1,8 +1,9 @@
-//! Models of the protocol for the `stateright` checker: of ceremonies and erasure, of agreement and journal
+//! Models of the protocol for the `stateright` checker: of ceremonies and erasure, of aggregates, of agreement and journal
 //! compaction, of commits, of receipts, of the recovery poll, of retired members that delete their data, and of sealed segments.
 //!
 //! They follow `pelagic-protocol` and share no code with it. `docs/design-model.md` has the abstractions and results.
 
+mod aggregation;
 mod agreement;
 mod archive;
 mod ceremony;
@@ -16,6 +17,7 @@ mod retirement;
 mod rules;
 mod set;
 
+pub use aggregation::AggregationModel;
 pub use agreement::{AgreementBounds, AgreementModel, Subject};
 pub use archive::ArchiveModel;
 pub use ceremony::{CeremonyBounds, CeremonyModel};

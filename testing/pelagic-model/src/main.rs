@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use pelagic_model::{
-    AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel, CommitBounds, CommitModel,
-    ReceiptModel, RecoveryBounds, RecoveryModel, RetirementBounds, RetirementModel, Rule, Rules, Search,
-    check_model,
+    AggregationModel, AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel,
+    CommitBounds, CommitModel, ReceiptModel, RecoveryBounds, RecoveryModel, RetirementBounds,
+    RetirementModel, Rule, Rules, Search, check_model,
 };
 
 /// Checks the protocol's rules for a committee of four. Exits with status 1 if an invariant is violated.
@@ -29,6 +29,11 @@ enum ModelCommand {
     Ceremony {
         #[command(flatten)]
         bounds: CeremonyBounds,
+        #[command(subcommand)]
+        search: Search,
+    },
+    /// Checks the aggregated check of a reshare
+    Aggregation {
         #[command(subcommand)]
         search: Search,
     },
@@ -84,6 +89,9 @@ fn main() -> ExitCode {
         }
         ModelCommand::Agreement { bounds, search } => {
             check_model(AgreementModel { rules, bounds }, search, thread_count, None)
+        }
+        ModelCommand::Aggregation { search } => {
+            check_model(AggregationModel { rules }, search, thread_count, None)
         }
         ModelCommand::Archive { search } => check_model(ArchiveModel { rules }, search, thread_count, None),
         ModelCommand::Commits { bounds, search } => {

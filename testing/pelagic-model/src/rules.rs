@@ -31,6 +31,16 @@ pub enum Rule {
     DurableRegistration,
     /// S9: a ciphertext is durable before it is acknowledged. Without: a restart loses it.
     DurableAcknowledgement,
+    /// S9: a receiver records one ciphertext per dealer. Without: a later acknowledgement replaces it.
+    SingleAcknowledgement,
+    /// K11: a receiver acknowledges an aggregate only if its excerpts yield its share of it.
+    AggregateShareCheck,
+    /// K11: an endorser requires every receiver's acknowledgement of an aggregate. Without: `q` suffice.
+    AllAggregateAcknowledgements,
+    /// K11: an endorser requires an aggregate to keep the group key.
+    AggregateGroupKey,
+    /// K11: an endorser requires its degree to be below `q`.
+    AggregateDegree,
     /// K4: an activated dealing covers every receiver. Without: a dishonest dealer needs only `q` acknowledgements.
     Completeness,
     /// R3: `q` endorsers store the bundles. Without: `q - 1` suffice.

@@ -1,5 +1,6 @@
 //! The invariants hold under all rules, each rule is necessary, and the rules of version 0.2 are insufficient.
 
+mod aggregation;
 mod agreement;
 mod archive;
 mod ceremony;

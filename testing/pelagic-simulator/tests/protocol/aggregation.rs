@@ -283,3 +283,36 @@ fn dealer_without_a_share_causes_a_fallback_without_a_timeout() {
     assert!(simulation.run_until(Duration::from_secs(1), |simulation| count_outcomes(simulation)[1] > 0));
     assert_handoff(&mut simulation);
 }
+
+/// Returns when, after the lead's start, a handoff falls back or starts without an attempt. Every receiver registers,
+/// no Open is endorsed for `open_delay`, and no aggregate is announced.
+fn measure_fallback_time(open_delay: Duration) -> Duration {
+    let mut simulation =
+        Simulation::new(Parameters { epoch_length: 400, phase_window_ms: 2000, ..create_parameters(7) });
+    wait_for_height(&mut simulation, 190);
+    let traffic = record_traffic(&mut simulation, |message| {
+        !matches!(message, Message::Ceremony(CeremonyMessage::Endorsement { .. }))
+    });
+    let is_candidate =
+        |(_, message): &(_, Message)| matches!(message, Message::Ceremony(CeremonyMessage::Candidate { .. }));
+    wait_until(&mut simulation, |_| traffic.take().iter().any(is_candidate));
+    let due_at = simulation.now;
+    simulation.advance_time(open_delay);
+    let traffic =
+        record_traffic(&mut simulation, |message| get_step(message).is_none_or(|step| step.root.is_none()));
+    wait_until(&mut simulation, |_| {
+        traffic.take().iter().any(|(_, message)| {
+            matches!(message, Message::Ceremony(CeremonyMessage::Contribution(sent)) if sent.acknowledgement.is_some())
+        })
+    });
+    simulation.now - due_at
+}
+
+/// P8 allows the Open 8 s here, and a fifth of the lead would be 15 s or more.
+#[test]
+fn failed_attempt_ends_within_the_waits_that_its_open_has_left() {
+    for open_delay_s in [0, 4] {
+        let duration = measure_fallback_time(Duration::from_secs(open_delay_s));
+        assert!((7..9).contains(&duration.as_secs()), "P8: open_delay_s {open_delay_s}: {duration:?}");
+    }
+}

@@ -30,7 +30,7 @@ use super::item_store::ItemStore;
 use super::jobs::{SessionResult, spawn_session_job};
 use super::receiver::find_receiver_key;
 use super::registry::compute_window;
-use super::window::Timestamp;
+use super::window::{Timestamp, compute_max_open_delay};
 use crate::context::Context;
 use crate::io::{CeremonyStep, Event};
 use crate::sync::{Download, Downloader};
@@ -62,6 +62,8 @@ pub(super) struct Aggregation {
     /// Whether this validator combines the dealings itself. An archive does, so it acknowledges only a transcript that
     /// `verify-transcript` accepts.
     derives_aggregate: bool,
+    /// When the Open became due here.
+    due_at: Option<Timestamp>,
     /// The first pass, and the time from it to the fallback.
     deadline: Option<(Timestamp, Duration)>,
     has_failed: bool,
@@ -79,10 +81,12 @@ pub(super) struct Aggregation {
     sum: Option<(Bytes<48>, bool)>,
 }
 
-/// Returns the time after which the ceremony falls back, or `None` if its lead cannot spare enough for an attempt.
+/// Returns the time after which the ceremony falls back, or `None` if its lead cannot spare enough for an attempt. A
+/// handoff spends only what its Open, which was due at `due_at`, has left of its waits. So P8's bound does not grow.
 fn compute_timeout(
     context: &Context,
     parameters: &CeremonyParameters,
+    due_at: Option<Timestamp>,
     next_height: Height,
 ) -> Option<Duration> {
     let (header, schedule) = (&parameters.open.header, &context.genesis.schedule);
@@ -94,14 +98,21 @@ fn compute_timeout(
     };
     let height_count = (schedule.compute_deadlines(epoch).carry_over - next_height.0).0;
     let remaining = schedule.round_interval.saturating_mul(u32::try_from(height_count).unwrap_or(u32::MAX));
-    Some(remaining / HANDOFF_LIMITS.0)
+    let open_delay = due_at.map_or(Duration::ZERO, |time| time.compute_elapsed(context, next_height));
+    let unused_delay = compute_max_open_delay(schedule.phase_window).saturating_sub(open_delay);
+    Some(unused_delay.min(remaining / HANDOFF_LIMITS.0))
         .filter(|timeout| *timeout >= min_timeout)
         .map(|timeout| timeout.min(HANDOFF_LIMITS.1.max(min_timeout)))
 }
 
 impl Aggregation {
     /// Returns `None` if the ceremony does not aggregate. A refresh does not, since a member awaits its share.
-    pub fn new(context: &Context, parameters: Arc<CeremonyParameters>, has_archive: bool) -> Option<Self> {
+    pub fn new(
+        context: &Context,
+        parameters: Arc<CeremonyParameters>,
+        has_archive: bool,
+        due_at: Option<Timestamp>,
+    ) -> Option<Self> {
         let is_worthwhile = parameters.open.header.kind != CeremonyKind::Refresh
             && parameters.receivers.get_size() >= context.config.min_aggregated_committee_size;
         let dealers = parameters.list_aggregated_dealers().filter(|_| is_worthwhile)?;
@@ -112,6 +123,7 @@ impl Aggregation {
             derives_aggregate: has_archive || aggregator == context.own_peer,
             parameters,
             dealers,
+            due_at,
             deadline: None,
             has_failed: false,
             is_busy: false,
@@ -250,7 +262,7 @@ impl Aggregation {
         self.deadline = self.deadline.or_else(|| {
             Some((
                 Timestamp::new(context, next_height),
-                compute_timeout(context, &self.parameters, next_height)?,
+                compute_timeout(context, &self.parameters, self.due_at, next_height)?,
             ))
         });
         // A fallback would be wasted while a valid draft gets its endorsements.

@@ -252,6 +252,7 @@ impl Ceremonies {
         objects: &mut Objects,
         downloader: &mut Downloader,
     ) {
+        self.participation.set_due_open(self.registry.get_due_open());
         self.registry.set_position(log.get_head());
         self.candidates.follow_head(context, log);
         let is_log_behind = self.shares.advance_shares(context, signer, log, objects);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_safety::Signer;
 use pelagic_types::completion::CeremonyParameters;
+use pelagic_types::entry::OpenHeader;
 use pelagic_types::identifiers::{CeremonyId, PeerId};
 use pelagic_types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE};
 use pelagic_types::misbehavior::Misbehavior;
@@ -14,6 +15,7 @@ use pelagic_types::sharing::Sharing;
 
 use super::jobs::CeremonyResult;
 use super::session::Session;
+use super::window::Timestamp;
 use crate::ceremony::reconfiguration::{ControlLog, RunningCeremony};
 use crate::context::Context;
 use crate::job::JobQueue;
@@ -38,6 +40,8 @@ enum Stage {
 pub(super) struct Participation {
     retain_transcripts: bool,
     stage: Stage,
+    /// The last Open that was due, and since when.
+    due_open: Option<(OpenHeader, Timestamp)>,
     /// What each peer has sent for its newest ceremony, until that has a session.
     mailbox: BTreeMap<PeerId, Contribution>,
 }
@@ -45,6 +49,10 @@ pub(super) struct Participation {
 impl Participation {
     pub fn new(retain_transcripts: bool) -> Self {
         Self { retain_transcripts, ..Self::default() }
+    }
+
+    pub fn set_due_open(&mut self, due_open: Option<(OpenHeader, Timestamp)>) {
+        self.due_open = due_open.or(self.due_open);
     }
 
     pub fn get_session(&mut self) -> Option<&mut Session> {
@@ -106,11 +114,13 @@ impl Participation {
             && ceremony == parameters.get_id()
         {
             let dealer_count = parameters.dealers.get_size().into();
+            let due_open = self.due_open.filter(|(header, _)| *header == parameters.open.header);
             self.stage = Stage::Running(Box::new(Session::new(
                 context,
                 parameters,
                 signer.create_exemption(),
                 self.retain_transcripts,
+                due_open.map(|(_, time)| time),
             )));
             for (sender, mut contribution) in std::mem::take(&mut self.mailbox) {
                 if contribution.ceremony == ceremony {

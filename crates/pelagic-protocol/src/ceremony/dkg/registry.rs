@@ -296,6 +296,10 @@ impl Registry {
         self.due_at = self.due_at.filter(|(known, _)| *known == header).or(Some((header, now)));
     }
 
+    pub fn get_due_open(&self) -> Option<(OpenHeader, Timestamp)> {
+        self.due_at
+    }
+
     /// K1: returns whether to check `open` now. One that omits a timely registration waits a window longer than a correct
     /// proposer does, and is never refused.
     pub fn poll_acceptance(

@@ -27,6 +27,7 @@ use super::overdue::{MissingSenders, OverdueMessages};
 use super::receiver::Receiver;
 use super::selection::DealerSelection;
 use super::transcript::{write_aggregated_archive, write_archive};
+use super::window::Timestamp;
 use crate::ceremony::reconfiguration::Preparation;
 use crate::context::Context;
 use crate::io::{CeremonyStep, Event};
@@ -73,6 +74,7 @@ impl Session {
         parameters: Arc<CeremonyParameters>,
         exemption: Exemption,
         retain_transcripts: bool,
+        due_at: Option<Timestamp>,
     ) -> Self {
         let own_keys = &context.own_keys;
         let CeremonyParameters { dealers, receivers, .. } = &*parameters;
@@ -92,7 +94,7 @@ impl Session {
             complaints: Complaints::new(parameters.clone()),
             dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
             receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
-            aggregation: Aggregation::new(context, parameters.clone(), has_archive),
+            aggregation: Aggregation::new(context, parameters.clone(), has_archive, due_at),
             aggregate_draft: None,
             has_archive,
             returned: Vec::new(),

@@ -48,22 +48,38 @@ pub(super) struct Window {
     is_closed: bool,
 }
 
+/// Returns `duration` with the growth that every window may have.
+fn add_min_growth(duration: Duration) -> Duration {
+    (duration * MIN_GROWTH).min(duration + GROWTH_LIMITS.1)
+}
+
+/// K1: returns for how long `f` members can delay a handoff's Open, before its tiers, by registering late.
+pub(super) fn compute_max_open_delay(phase_window: Duration) -> Duration {
+    add_min_growth(phase_window) + phase_window
+}
+
 impl Timestamp {
     pub fn new(context: &Context, next_height: Height) -> Self {
         Self { time: context.now, height: next_height }
     }
 
+    /// Returns the time since then, on the clock or on the chain, whichever is longer.
+    pub fn compute_elapsed(&self, context: &Context, next_height: Height) -> Duration {
+        (context.now - self.time).max(self.compute_chain_time(context, next_height))
+    }
+
+    fn compute_chain_time(&self, context: &Context, next_height: Height) -> Duration {
+        let height_count = u32::try_from((next_height - self.height.0).0).unwrap_or(u32::MAX);
+        context.genesis.schedule.round_interval.saturating_mul(height_count.saturating_sub(1))
+    }
+
     /// Returns whether `duration` has passed. A backlog consumes the handoff lead faster than the clock runs, so the
     /// heights that have become final count as a round each, down to a wait of `endorsement_delay`.
     pub fn poll_elapsed(&self, context: &mut Context, next_height: Height, duration: Duration) -> bool {
-        let height_count = u32::try_from((next_height - self.height.0).0).unwrap_or(u32::MAX);
-        let duration =
-            match context.genesis.schedule.round_interval.saturating_mul(height_count.saturating_sub(1))
-                >= duration
-            {
-                true => duration.min(context.config.endorsement_delay),
-                false => duration,
-            };
+        let duration = match self.compute_chain_time(context, next_height) >= duration {
+            true => duration.min(context.config.endorsement_delay),
+            false => duration,
+        };
         context.poll_deadline(Timer::Control, self.time + duration)
     }
 }
@@ -98,8 +114,7 @@ impl WindowLimits {
 
     /// Returns the longest wait after a quorum whose second half took `arrival_duration`.
     fn compute_grown_duration(&self, arrival_duration: Duration) -> Duration {
-        let min_duration = (self.duration * MIN_GROWTH).min(self.duration + GROWTH_LIMITS.1);
-        (arrival_duration * self.growth_factor).clamp(min_duration, self.max_scaled_duration)
+        (arrival_duration * self.growth_factor).clamp(add_min_growth(self.duration), self.max_scaled_duration)
     }
 }
 
