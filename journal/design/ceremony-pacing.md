@@ -29,3 +29,28 @@ With 100 ms rounds, 96 members and a link of 100 Mbit/s and 2 cores each, the p9
 - The first completions still cause the worst height, of 1,065 ms above, because every member requests one at once. With 96 members on 10 Mbit/s, it took 1,398 ms, and the p99 was 1,225.
 - The model charges no arithmetic to the protocol thread for a ceremony's messages beyond a fixed cost.
 - **The slowest links are not the ceremony's fault.** Without any ceremony, the backlog of that known issue took 10 to 44 s in 20 seeds, and with them 14 to 54 s.
+
+## A slow start
+
+The standing collectors lowered the usual load, so the brake was no longer engaged when a ceremony began, and two tests of slow links failed. Traces showed two causes.
+
+- The limit started at the planned 1.4 MB/s, on links of 0.1. It took 3 s of decreases to reach the rate that was in use.
+- A handoff that opens late in its lead counted as a short lead, which tripled the allowance for slow links too. The limit then rose to 11 kB/s, where 4 were spare.
+
+These are simulated seeds with the model arithmetic: those that violate P6, and the worst p99.
+
+| change | 22 members on 0.8 Mbit/s, 20 seeds | 4 members on links that are 75% full, 40 seeds |
+| --- | --- | --- |
+| before | 6; 2,457 ms | 2; 2,850 ms |
+| only the slow start | not run | 2; 2,850 ms |
+| only the unscaled allowance | 8; 2,457 ms | not run |
+| **both** | **0; 1,447 ms**, and 0 of 40 more | **0; 1,400 ms**, and 0 of 60 more |
+
+The slow start replaces the fixed 1.4 MB/s of a handoff's first 3 s. It applies only while a ceremony downloads, since a member's catch-up may need the rate during its waits.
+By calculation it costs a handoff of 400 in three regions about 2.5 s.
+
+**A wrong suspect.** With 48 members at 100 ms on hosts of 2,500 packets per second, the first dealings started a collapse that lasted. But the ceremony was then at 30 to 100 kB/s per member, and certification
+sent 300 to 500 instead of 70. At 3,500 packets per second, the p99 was 471 ms. So no brake ends that collapse.
+
+**Geneses of 400 that took 208 s and over 300 s** had one host that lost 60% of its time to other guests. Its validators stayed at 17 to 33 connected peers for minutes, while half of its TCP segments were retransmissions.
+In the first run, they had their shares 3 s after they reached a quorum. So the cause was in the dialing, and not in the ceremony.

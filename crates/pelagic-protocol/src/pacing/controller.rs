@@ -18,6 +18,11 @@ const SLOW_INCREASE: f64 = 1.01;
 const HELD_FRACTION: f64 = 0.7;
 /// Below this many bytes per second, the usual increase always applies, so that small items stay quick.
 const MIN_HELD_RATE: f64 = 16e3;
+/// A ceremony starts with this many bytes per round trip, since a queue shows the later, the farther the peers are.
+const INITIAL_FLIGHT_SIZE: f64 = 3000.0;
+/// It starts with at least this multiple of the minimum rate, and at most this many bytes per second.
+const MIN_INITIAL_MULTIPLE: f64 = 4.0;
+const MAX_INITIAL_RATE: f64 = 1.4e6;
 
 /// Its rates are in bytes per second.
 pub(super) struct CongestionController {
@@ -33,6 +38,8 @@ pub(super) struct CongestionController {
     congesting_rate: Option<f64>,
     /// Up to this rate, a ceremony gets the usual increase.
     held_rate: f64,
+    /// The slow start: the downloads of a handoff or refresh stay below this, which rises only while they use it.
+    tested_rate: f64,
 }
 
 impl CongestionController {
@@ -46,7 +53,14 @@ impl CongestionController {
             was_congested_by_ceremony: false,
             congesting_rate: None,
             held_rate: MAX_RATE,
+            tested_rate: MAX_RATE,
         }
+    }
+
+    /// Makes the next ceremony's downloads start at a rate that suits this `round_trip`.
+    pub fn restart_slow_start(&mut self, round_trip: Duration) {
+        let rate = INITIAL_FLIGHT_SIZE / round_trip.as_secs_f64();
+        self.tested_rate = rate.max(self.min_rate * MIN_INITIAL_MULTIPLE).min(MAX_INITIAL_RATE);
     }
 
     pub fn set_demand(&mut self, demand: Demand) {
@@ -61,7 +75,8 @@ impl CongestionController {
     }
 
     pub fn limit_rate(&self, planned_rate: f64) -> f64 {
-        planned_rate.max(self.min_rate).min(self.rate_limit)
+        let rate = planned_rate.max(self.min_rate).min(self.rate_limit);
+        if self.demand == Demand::Ceremony { rate.min(self.tested_rate) } else { rate }
     }
 
     pub fn is_at_minimum(&self) -> bool {
@@ -79,6 +94,9 @@ impl CongestionController {
         }
         self.congesting_rate = (delay_ratio > 1.0 && self.demand == Demand::Ceremony)
             .then(|| self.congesting_rate.unwrap_or(self.limit_rate(planned_rate)));
+        if delay_ratio <= 1.0 && self.limit_rate(planned_rate) == self.tested_rate {
+            (self.tested_rate, self.update_at) = (self.tested_rate * INCREASE, now + UPDATE_INTERVAL);
+        }
         let rate_limit = if delay_ratio > 1.0 {
             self.was_congested_by_ceremony |= self.demand == Demand::Ceremony;
             self.limit_rate(planned_rate)
@@ -139,6 +157,24 @@ mod tests {
             controller.limit_rate(1e6) as u32 / 100_000
         });
         assert_eq!(rates, [10, 7]);
+    }
+
+    #[test]
+    fn slow_start_rises_only_while_a_ceremony_uses_it_without_a_queue() {
+        let mut controller = CongestionController::new(2e3);
+        controller.restart_slow_start(Duration::from_millis(100));
+        let steps = [
+            (Demand::Idle, 1e6, 0.0),
+            (Demand::Ceremony, 1e4, 0.0),
+            (Demand::Ceremony, 1e6, 0.0),
+            (Demand::Ceremony, 1e6, 4.0),
+        ];
+        let rates = Vec::from_iter((0..).zip(steps).map(|(step, (demand, planned_rate, delay_ratio))| {
+            controller.set_demand(demand);
+            controller.record_delay(UPDATE_INTERVAL * step, planned_rate, delay_ratio);
+            controller.limit_rate(1e6).round()
+        }));
+        assert_eq!(rates, [1e6, 30e3, 37.5e3, 18.75e3]);
     }
 
     #[test]

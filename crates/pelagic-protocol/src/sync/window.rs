@@ -73,10 +73,8 @@ impl DownloadWindow {
     /// Returns the bytes per second that a ceremony may upload (B6). All members' windows can name one source at once,
     /// and the signal of its queue takes the longer, the farther they are.
     pub fn compute_upload_limit(&self, context: &Context) -> f64 {
-        let (peers, quorum) =
-            (context.admitted_peers.iter().copied(), context.get_certifying_committee().get_quorum());
-        let round_trip = context.find_covering_round_trip(peers, quorum - 1).unwrap_or_default();
-        let interval = round_trip.min(context.config.max_round_trip) * UPLOAD_ROUND_TRIP_COUNT;
+        let quorum = context.get_certifying_committee().get_quorum();
+        let interval = context.estimate_quorum_round_trip() * UPLOAD_ROUND_TRIP_COUNT;
         let completions_size = estimate_size(context, Request::Completion(Hash::ZERO)) * quorum;
         let size = self.get_size(context).max(completions_size / UPLOAD_COMPLETION_DIVISOR);
         MIN_UPLOAD_LIMIT.max(size as f64 / interval.as_secs_f64())

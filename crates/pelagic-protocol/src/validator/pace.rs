@@ -34,6 +34,10 @@ pub(super) fn update_pace(
     if plan.has_ceremony_traffic && progress.running_ceremony.is_some() {
         plan.upload_limit = plan.upload_limit.min(downloader.compute_upload_limit(context));
     }
+    if !plan.has_ceremony_traffic {
+        let round_trip = context.estimate_quorum_round_trip();
+        context.get_environment_mut().pace.restart_slow_start(round_trip);
+    }
     context.get_environment_mut().pace.set_plan(plan);
     context.update_pace_limit();
     context.get_environment_mut().adapt_batching(outstanding_size);

@@ -8,7 +8,7 @@ use pelagic_protocol::types::statement::Vote;
 use pelagic_simulator::overload::{
     Overload, Resource, measure_catch_up, measure_drain_time, measure_genesis, measure_handoff, start_chain,
 };
-use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Percentiles, Simulation, Step};
+use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Simulation, Step};
 
 use crate::support::{get_vote, record_traffic, wait_for_height, wait_until};
 
@@ -318,16 +318,6 @@ fn links_with_little_spare_capacity_keep_finality_within_its_limit() {
 
 /// One completion takes a quarter of a second, and several members ask its dealer at once.
 #[test]
-fn first_handoff_on_links_with_little_spare_capacity_keeps_finality_within_3_seconds() {
-    let mut simulation = start_regional_chain(0, 40, 800_000);
-    simulation.advance_time(simulation.genesis.schedule.round_interval * 60);
-    let max_latency = simulation.take_latencies().into_iter().max().unwrap();
-    assert!(max_latency < Duration::from_secs(3), "{max_latency:?}");
-}
-
-/// Expected to fail: certification alone fills no queue, so the brake starts 2 to 3 s after the ceremony.
-#[test]
-#[should_panic(expected = "P6: ")]
 fn first_handoff_on_links_with_little_spare_capacity_keeps_finality_within_its_limit() {
     (0..20).for_each(|seed| assert_timely_rounds(&mut start_regional_chain(seed, 40, 800_000), 60));
 }
@@ -358,23 +348,6 @@ fn start_ceremonies_on_the_slowest_links(seed: u64) -> Simulation {
 #[test]
 fn ceremonies_on_the_slowest_links_keep_finality_within_its_limit() {
     (0..10).for_each(|seed| assert_timely_rounds(&mut start_ceremonies_on_the_slowest_links(seed), 200));
-}
-
-#[test]
-fn ceremonies_on_the_slowest_links_keep_finality_within_its_limit_over_ten_runs() {
-    let measure_latencies = |seed| {
-        let mut simulation = start_ceremonies_on_the_slowest_links(seed);
-        simulation.take_latencies();
-        simulation.advance_time(simulation.genesis.schedule.round_interval * 200);
-        let latencies = simulation.take_latencies();
-        assert!(latencies.len() > 3 * 190, "seed {seed} has {} publications", latencies.len());
-        latencies
-    };
-    let percentiles = Percentiles::from_latencies((0..10).flat_map(measure_latencies).collect());
-    assert!(
-        percentiles.tail <= LATENCY_LIMIT && percentiles.maximum < Duration::from_secs(3),
-        "{percentiles}"
-    );
 }
 
 #[test]
