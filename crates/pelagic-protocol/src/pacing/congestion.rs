@@ -28,18 +28,18 @@ const BYPASSING_PEER_COUNT: usize = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(125);
 
 /// The minimum over the current and the preceding period.
-struct WindowedMinimum {
+pub(super) struct WindowedMinimum {
     started_at: Duration,
     current: Duration,
     previous: Duration,
 }
 
 impl WindowedMinimum {
-    fn new(now: Duration, sample: Duration) -> Self {
+    pub fn new(now: Duration, sample: Duration) -> Self {
         Self { started_at: now, current: sample, previous: Duration::MAX }
     }
 
-    fn record_sample(&mut self, now: Duration, sample: Duration, period: Duration) {
+    pub fn record_sample(&mut self, now: Duration, sample: Duration, period: Duration) {
         if now >= self.started_at + 2 * period {
             *self = Self::new(now, sample);
         } else if now >= self.started_at + period {
@@ -49,7 +49,7 @@ impl WindowedMinimum {
         }
     }
 
-    fn get_minimum(&self) -> Duration {
+    pub fn get_minimum(&self) -> Duration {
         self.current.min(self.previous)
     }
 }

@@ -44,6 +44,7 @@ impl Validator {
         replica.retire_epochs();
         context.get_environment_mut().set_certifying_committee(&replica.get_certifying_epoch().committee);
         self.planner.set_committee_size(context.get_certifying_committee().get_size());
+        self.planner.record_finality(context.now, replica.get_ledger().get_final_height());
         self.observer.observe_log(context, replica.borrow_control_state().log);
         self.catch_up.publish_height(context, replica);
         self.certifier.close_positions(context, replica);
