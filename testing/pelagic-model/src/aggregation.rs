@@ -23,9 +23,11 @@ const HONEST_POLYNOMIAL: Polynomial = [2, 1, 3, 0];
 
 /// The aggregated check under `rules`.
 #[derive(Debug, Clone, Copy)]
-#[allow(missing_docs, reason = "the type's documentation names the field")]
 pub struct AggregationModel {
+    /// The rules in force.
     pub rules: Rules,
+    /// Whether each coefficient of the aggregate exceeds the honest one by at most 1. That suffices for a counterexample.
+    pub has_small_offsets: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -125,7 +127,16 @@ impl Model for AggregationModel {
             acknowledged: BitSet::from_iter([dishonest]),
             is_activated: false,
         };
-        iterate_polynomials().map(create_state).collect()
+        let is_near = |aggregate: &Polynomial| {
+            aggregate
+                .iter()
+                .zip(HONEST_POLYNOMIAL)
+                .all(|(coefficient, honest)| (honest..=honest + 1).contains(coefficient))
+        };
+        iterate_polynomials()
+            .filter(|aggregate| !self.has_small_offsets || is_near(aggregate))
+            .map(create_state)
+            .collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

@@ -91,7 +91,7 @@ fn main() -> ExitCode {
             check_model(AgreementModel { rules, bounds }, search, thread_count, None)
         }
         ModelCommand::Aggregation { search } => {
-            check_model(AggregationModel { rules }, search, thread_count, None)
+            check_model(AggregationModel { rules, has_small_offsets: false }, search, thread_count, None)
         }
         ModelCommand::Archive { search } => check_model(ArchiveModel { rules }, search, thread_count, None),
         ModelCommand::Commits { bounds, search } => {

@@ -15,7 +15,10 @@ pub(crate) const DEPENDENCIES: [(Rule, Invariant); 5] = [
 
 #[test]
 fn holds_in_every_state() {
-    let report = assert_invariants(AggregationModel { rules: Rules::default() }, Search::DepthFirst);
+    let report = assert_invariants(
+        AggregationModel { rules: Rules::default(), has_small_offsets: false },
+        Search::DepthFirst,
+    );
     assert_eq!(report.unreached_scenarios, [""; 0]);
     println!("{report}");
 }
@@ -25,7 +28,7 @@ fn violates_an_invariant_without_each_rule() {
     for (rule, expected) in
         DEPENDENCIES.into_iter().chain([(Rule::DurableAcknowledgement, Invariant::Recoverability)])
     {
-        let model = AggregationModel { rules: Rules::from_disabled(&[rule]) };
+        let model = AggregationModel { rules: Rules::from_disabled(&[rule]), has_small_offsets: true };
         assert_violation(model, Search::DepthFirst, expected);
     }
 }
