@@ -57,7 +57,7 @@ impl CongestionController {
         }
     }
 
-    /// Makes the next ceremony's downloads start at a rate that suits this `round_trip`.
+    /// Makes a new ceremony's downloads start at a rate that suits this `round_trip`.
     pub fn restart_slow_start(&mut self, round_trip: Duration) {
         let rate = INITIAL_FLIGHT_SIZE / round_trip.as_secs_f64();
         self.tested_rate = rate.max(self.min_rate * MIN_INITIAL_MULTIPLE).min(MAX_INITIAL_RATE);

@@ -34,7 +34,7 @@ pub(super) fn update_pace(
     if plan.has_ceremony_traffic && progress.running_ceremony.is_some() {
         plan.upload_limit = plan.upload_limit.min(downloader.compute_upload_limit(context));
     }
-    if !plan.has_ceremony_traffic {
+    if plan.has_ceremony_traffic && !context.pace.has_ceremony_traffic() {
         let round_trip = context.estimate_quorum_round_trip();
         context.get_environment_mut().pace.restart_slow_start(round_trip);
     }
