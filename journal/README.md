@@ -36,6 +36,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Streaming the transcript archive](design/archive-streaming.md)
 - [One scheduler for background traffic](design/background-scheduler.md)
 - [The aggregated check, and cheaper reshares](design/aggregated-check.md)
+- [Dividing a ceremony's completions](design/divided-ceremonies.md)
 - [Budgets for drafts, and the handoff's serial path](design/ceremony-budgets.md)
 - [Keeping ceremonies out of certification's way](design/ceremony-interference.md)
 - [Pacing a handoff behind finality](design/ceremony-pacing.md)

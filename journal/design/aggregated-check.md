@@ -74,5 +74,4 @@ about 1.3 MB, against a target of 12. That is worth the 700 lines, and it is the
 | The aggregated check for the present receivers, beside encryptions for the absent | 277 MB, computed; 17 MB with five absent | **The most useful next step,** since 1,000 members are rarely all present. Each encryption would carry `f_i(j)·g`, against which it is proved, and an endorser would check that their combination is `F(j)`. It needs a third format of the encryption. |
 | Dealers fixed in advance encrypt weighted sub-shares, whose sums form the bundles | about 150 MB, estimated | Each proof still needs `f + 1` verifiers per quorum, who must attest partial sums. It needs new proofs and their review. |
 
-So the target of 170 MB with a third absent is missed: it is still 300 MB. A member keeps those in memory, which by calculation exceeds the peak of 256 MiB. It would have to
-write each verified encryption to its disk, and assemble the bundles in several passes.
+[Dividing the completions](divided-ceremonies.md) later built the second row at the cost of the first.

@@ -54,3 +54,13 @@ sent 300 to 500 instead of 70. At 3,500 packets per second, the p99 was 471 ms. 
 
 **Geneses of 400 that took 208 s and over 300 s** had one host that lost 60% of its time to other guests. Its validators stayed at 17 to 33 connected peers for minutes, while half of its TCP segments were retransmissions.
 In the first run, they had their shares 3 s after they reached a quorum. So the cause was in the dialing, and not in the ceremony.
+
+## The latency as a signal
+
+On 24 hosts, a handoff of 400 filled each tunnel to 80 to 95%, and the latency rose from 470 to 600 ms. The tunnels drop packets at a queue of 20 to 50 ms, so at most 16 members braked. With finality 8 s behind,
+each still sent over 1 MB/s of completions.
+
+Probes are too few to measure a loss of a few percent within a second. The latency of finality shows any host that the quorum needs, and every member sees it. But dishonest members can add 300 ms at will, so it must not decide P8:
+
+- 60 ms above the baseline only spends the lead's margin, and never goes below what the deadline needs.
+- A lag of 1 s, at which P6 is at risk, halves the rate every 500 ms. A network that always lags does not count, or its ceremonies would run at the minimum.

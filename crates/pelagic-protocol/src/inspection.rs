@@ -10,7 +10,7 @@ use pelagic_types::aggregate::Aggregate;
 use pelagic_types::bytes::{Bytes, Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::{CeremonyParameters, Completion};
-use pelagic_types::derived_sharing::DerivedSharing;
+use pelagic_types::derived_sharing::{DerivedSharing, compute_bundle_digests};
 use pelagic_types::entry::{
     Activation, CompleteDealing, Entry, LegacyEntry, Open, OpenHeader, ReceiverKey, compute_ceremony_hash,
 };
@@ -211,23 +211,25 @@ pub fn read_sealed_identities(store: &dyn Store, epoch: u64) -> io::Result<Optio
 }
 
 /// Verifies again the dealings, completions and complaints behind `root`, and derives the sharing from them.
-/// Returns the ceremony's report and the group key.
+/// Returns the ceremony's report, the group key, and how many completions of a divided ceremony the archive lacks (K12).
 pub fn verify_transcript(
     store: &dyn Store,
     genesis_hash: Hash,
     root: Hash,
-) -> Result<(CeremonyReport, PublicKey), TranscriptError> {
+) -> Result<(CeremonyReport, PublicKey, usize), TranscriptError> {
     let sharing = read_object::<Sharing>(store, root)?;
     let entries = read_sharing_entries(store, root, &sharing)?;
-    let complaints = match &*entries[0] {
-        Entry::Open(open) => verify_archive(store, root, &read_parameters(store, genesis_hash, open)?)?,
+    let (complaints, missing_count) = match &*entries[0] {
+        Entry::Open(open) => {
+            verify_archive(store, root, &sharing, &read_parameters(store, genesis_hash, open)?)?
+        }
         // The complaints of version 0.1 are in `entries`, to which `root` commits.
-        _ => verify_archive_v1(store, root, &sharing, &entries).map(|()| Vec::new())?,
+        _ => verify_archive_v1(store, root, &sharing, &entries).map(|()| (Vec::new(), 0))?,
     };
     let report = build_reports_with(&entries, |_| Ok(complaints.clone()))?
         .pop()
         .ok_or(TranscriptError::Incomplete { root })?;
-    Ok((report, sharing.public.get_group_key()))
+    Ok((report, sharing.public.get_group_key(), missing_count))
 }
 
 fn verify_dealings<'a>(
@@ -254,12 +256,15 @@ fn verify_complaint(
         .map_err(|cause| TranscriptError::InvalidComplaint { dealer, cause })
 }
 
-/// Returns the verified complaints of the archive.
+/// Returns the verified complaints of the archive, and how many completions it lacks.
 fn verify_archive(
     store: &dyn Store,
     root: Hash,
+    sharing: &Sharing,
     parameters: &CeremonyParameters,
-) -> Result<Vec<Complaint>, TranscriptError> {
+) -> Result<(Vec<Complaint>, usize), TranscriptError> {
+    let transcript = sharing.get_transcript().ok_or(TranscriptError::RootMismatch { root })?;
+    let is_divided = transcript.bundle_digests.len() > 1;
     let archive = read_archive(store, parameters.get_id())?.ok_or(TranscriptError::NotRetained { root })?;
     // Batch weights must be unpredictable to whoever wrote the archive.
     let rng = &mut RandomGenerator::from_seed(Hash::compute_tagged("PELAGIC-ARCHIVE-WEIGHTS-V1", &archive).0);
@@ -269,25 +274,35 @@ fn verify_archive(
         verify_complaint(ceremony, complaint, dealing)?;
     }
     let dealings = verify_dealings(ceremony, complete.iter().map(|(dealing, _)| dealing), rng)?;
-    if complete.iter().all(|(_, completion)| *completion == Completion::EMPTY) {
+    if !is_divided && complete.iter().all(|(_, completion)| *completion == Completion::EMPTY) {
         let aggregate = Aggregate::from_dealings(parameters, &Vec::from_iter(&dealings))?;
         let is_match = aggregate.compute_root(parameters) == Some(root);
-        return is_match.then(Vec::new).ok_or(TranscriptError::RootMismatch { root });
+        return is_match.then(Default::default).ok_or(TranscriptError::RootMismatch { root });
     }
-    let items: Vec<(Dealing, Completion)> =
-        dealings.into_iter().zip(complete.into_iter().map(|(_, completion)| completion)).collect();
-    let mut names = Vec::new();
-    for (dealing, completion) in &items {
-        let (dealer, completion_hash) =
-            (dealing.get_dealer(), Completion::compute_hash(&encode_value(completion)));
-        if !parameters.verify_completion(completion, dealing, rng) {
+    let (mut names, mut missing_count) = (Vec::new(), 0);
+    let mut parts = vec![Some(Vec::new()); transcript.bundle_digests.len()];
+    for ((dealing, (_, completion)), named) in dealings.iter().zip(&complete).zip(&transcript.dealings) {
+        let dealer = dealing.get_dealer();
+        let part = &mut parts[if is_divided { parameters.find_part(dealer) } else { 0 }];
+        let completion_hash = if is_divided && *completion == Completion::EMPTY {
+            (*part, missing_count) = (None, missing_count + 1);
+            named.completion_hash
+        } else if parameters.verify_completion(completion, dealing, rng) {
+            part.iter_mut().for_each(|completions| completions.push((dealer, completion)));
+            Completion::compute_hash(&encode_value(completion))
+        } else {
             return Err(TranscriptError::InvalidCompletion { dealer });
-        }
-        names.push(CompleteDealing { dealer, dealing_hash: completion.dealing_hash, completion_hash });
+        };
+        names.push(CompleteDealing { dealer, dealing_hash: Bytes(dealing.get_hash()), completion_hash });
     }
-    let is_match = DerivedSharing::new(parameters, names, &items)?.activation.transcript_root == root;
+    let digests = parts.into_iter().zip(&transcript.bundle_digests).map(|(part, claimed)| {
+        part.map_or_else(|| claimed.clone(), |completions| compute_bundle_digests(parameters, completions))
+    });
+    let derived = DerivedSharing::new(parameters, names, &Vec::from_iter(&dealings), digests.collect())?;
     let complaints = accused.into_iter().map(|(_, complaint)| complaint).collect();
-    is_match.then_some(complaints).ok_or(TranscriptError::RootMismatch { root })
+    (derived.activation.transcript_root == root)
+        .then_some((complaints, missing_count))
+        .ok_or(TranscriptError::RootMismatch { root })
 }
 
 /// Version 0.1 archived the dealings of the last Close, so complaints against earlier ones are not judged again.

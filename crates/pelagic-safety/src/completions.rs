@@ -1,15 +1,17 @@
 //! Checks completions, and selects the endorsers that may skip a proof of encryption (R3).
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::Dealing;
-use pelagic_types::bytes::Hash;
+use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::{CeremonyParameters, Completion, HashedCompletion};
 use pelagic_types::entry::CompleteDealing;
 use pelagic_types::identity::PublicKeys;
+use pelagic_types::store::{Store, read_intact_blob};
 
 /// Lets this validator skip the proofs that R3 leaves to others. Only the signer creates it.
 #[derive(Clone)]
@@ -29,7 +31,9 @@ pub(super) enum Proof {
 pub struct CheckedCompletion {
     pub(super) open_hash: Hash,
     pub(super) dealing: Arc<Dealing>,
-    pub(super) completion: HashedCompletion,
+    completion_hash: Hash,
+    /// `None` if it is in its blob.
+    completion: Option<HashedCompletion>,
     pub(super) proof: Proof,
 }
 
@@ -54,15 +58,14 @@ impl CheckedCompletion {
                     is_endorser_exempt(parameters, index, &completion, &completion.get_hash())
                 });
                 let proof = if is_exempt { Proof::Skipped } else { Proof::Verified };
-                Some((
-                    parameters.list_unacknowledged(&completion.bitmap),
-                    Self { open_hash: parameters.open_hash, dealing, completion, proof },
-                ))
+                let checked = Self::new(parameters, dealing, completion.clone(), proof);
+                Some(((parameters.list_unacknowledged(&completion.bitmap), completion), checked))
             });
         let covered: Vec<_> = covered.collect();
         let assigned = covered.iter().flatten().filter(|(_, item)| item.is_proof_verified());
-        let encryptions = assigned
-            .map(|(receivers, item)| (&*item.dealing, &receivers[..], &item.completion.encryption[..]));
+        let encryptions = assigned.map(|((receivers, completion), item)| {
+            (&*item.dealing, &receivers[..], &completion.encryption[..])
+        });
         let mut verdicts = parameters.ceremony.verify_encryptions(encryptions, rng).into_iter();
         let checked = covered.into_iter().map(|entry| {
             let (_, item) = entry?;
@@ -78,20 +81,51 @@ impl CheckedCompletion {
         self.proof == Proof::Verified
     }
 
-    pub fn get_completion(&self) -> &HashedCompletion {
-        &self.completion
+    /// Returns the completion, unless it has been moved to the store.
+    pub fn find_completion(&self) -> Option<&HashedCompletion> {
+        self.completion.as_ref()
     }
 
-    pub fn get_items(&self) -> (&Dealing, &Completion) {
-        (&self.dealing, &self.completion)
+    /// Frees the completion's memory.
+    pub fn move_to_store(&mut self, store: &dyn Store) -> io::Result<()> {
+        let name = HashedCompletion::format_blob_name(&self.completion_hash);
+        self.completion.take().map_or(Ok(()), |completion| store.write_blob(&name, &completion.encode()))
+    }
+
+    /// Returns the completion, from memory or from the store. Damage to its blob is an error, since only a new process
+    /// downloads it again.
+    pub fn load_completion(&self, store: &dyn Store) -> io::Result<HashedCompletion> {
+        if let Some(completion) = &self.completion {
+            return Ok(completion.clone());
+        }
+        let name = HashedCompletion::format_blob_name(&self.completion_hash);
+        read_intact_blob(store, &name)?
+            .and_then(|encoded| HashedCompletion::decode(&encoded).ok())
+            .filter(|completion| completion.get_hash() == self.completion_hash)
+            .ok_or_else(|| {
+                io::Error::other(format!(
+                    "blob {name} of the running ceremony is missing or corrupt; restart the node"
+                ))
+            })
     }
 
     pub fn get_name(&self) -> CompleteDealing {
         CompleteDealing {
             dealer: self.dealing.get_dealer(),
-            dealing_hash: self.completion.dealing_hash,
-            completion_hash: self.completion.get_hash(),
+            dealing_hash: Bytes(self.dealing.get_hash()),
+            completion_hash: self.completion_hash,
         }
+    }
+
+    /// `completion` must name `dealing`.
+    pub(super) fn new(
+        parameters: &CeremonyParameters,
+        dealing: Arc<Dealing>,
+        completion: HashedCompletion,
+        proof: Proof,
+    ) -> Self {
+        let (open_hash, completion_hash) = (parameters.open_hash, completion.get_hash());
+        Self { open_hash, dealing, completion_hash, completion: Some(completion), proof }
     }
 }
 
@@ -135,8 +169,6 @@ fn is_selected(
 
 #[cfg(test)]
 mod tests {
-    use pelagic_types::bytes::Bytes;
-
     use super::*;
     use crate::test_support::Fixture;
 

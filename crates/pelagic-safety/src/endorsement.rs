@@ -4,15 +4,18 @@ use std::io;
 use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::{Ceremony, Complaint, Registration};
+use pelagic_dkg::{Ceremony, Complaint, Dealing, Registration};
 use pelagic_membership::{check_roster, select_fallback_key};
 use pelagic_types::aggregate::Aggregate;
+use pelagic_types::bundle_part::PART_COUNT;
 use pelagic_types::bytes::{Bytes, Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::derived_sharing::DerivedSharing;
 use pelagic_types::endorsement_file::EndorsementFile;
-use pelagic_types::entry::{Entry, KeyRegistration, Open, OpenHeader, OpenVersion, ReceiverKey};
+use pelagic_types::entry::{
+    CompleteDealing, Entry, KeyRegistration, Open, OpenHeader, OpenVersion, ReceiverKey,
+};
 use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::LogPosition;
 use pelagic_types::identity::PublicKeys;
@@ -21,7 +24,8 @@ use pelagic_types::report::CeremonyKind;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::store::Store;
 
-use super::completions::CheckedCompletion;
+use super::completions::{CheckedCompletion, Exemption};
+use super::parts::{CheckedPart, PartEvidence};
 use crate::finality::Epochs;
 
 /// A registration whose signature and proof of possession are valid.
@@ -165,16 +169,39 @@ impl CheckedEntry {
         complaints: Vec<Complaint>,
     ) -> io::Result<Option<Self>> {
         let names: Vec<_> = complete.iter().map(CheckedCompletion::get_name).collect();
-        let dealers: Vec<u16> = names.iter().map(|named| named.dealer).collect();
-        let is_valid = dealers.len() == parameters.dealers.get_quorum()
-            && dealers.is_sorted_by(|left, right| left < right)
-            && complete.iter().all(|checked| checked.open_hash == parameters.open_hash);
+        let dealings: Vec<_> = complete.iter().map(|checked| checked.dealing.clone()).collect();
+        if complete.iter().any(|checked| checked.open_hash != parameters.open_hash) {
+            return Ok(None);
+        }
+        let part = PartEvidence::Checked(CheckedPart::new(store, parameters, complete.to_vec())?);
+        Self::derive_activation(store, parameters, names, &dealings, &[part], complaints)
+    }
+
+    /// Like [`Self::check_activation`] for a divided ceremony (K12). It stores the bundles of the checked `parts`.
+    pub fn check_parts(
+        store: &dyn Store,
+        parameters: &CeremonyParameters,
+        exemption: &Exemption,
+        names: Vec<CompleteDealing>,
+        dealings: &[Arc<Dealing>],
+        parts: &[PartEvidence; PART_COUNT],
+        complaints: Vec<Complaint>,
+    ) -> io::Result<Option<Self>> {
+        let skipped_parts = exemption.list_skipped_parts(parameters);
+        let is_verified = |checked: &CheckedCompletion| {
+            checked.open_hash == parameters.open_hash && checked.is_proof_verified()
+        };
+        let is_valid = parts.iter().enumerate().all(|(index, part)| match part {
+            PartEvidence::Checked(part) => {
+                part.has_names(&parameters.select_part(&names, index))
+                    && part.completions.iter().all(is_verified)
+            }
+            PartEvidence::Claimed(_) => skipped_parts[index],
+        });
         if !is_valid {
             return Ok(None);
         }
-        let items: Vec<_> = complete.iter().map(CheckedCompletion::get_items).collect();
-        let Ok(sharing) = DerivedSharing::new(parameters, names, &items) else { return Ok(None) };
-        Self::store_activation(store, parameters, &sharing, complaints).map(Some)
+        Self::derive_activation(store, parameters, names, dealings, parts, complaints)
     }
 
     /// Stores the sharing of `aggregate`, if `acknowledgements` is every receiver's signature on it (K11).
@@ -189,20 +216,53 @@ impl CheckedEntry {
             return Ok(None);
         }
         let Some(sharing) = DerivedSharing::from_aggregate(parameters, aggregate) else { return Ok(None) };
-        Self::store_activation(store, parameters, &sharing, Vec::new()).map(Some)
+        Self::store_activation(store, parameters, &sharing, &[], Vec::new()).map(Some)
+    }
+
+    fn derive_activation(
+        store: &dyn Store,
+        parameters: &CeremonyParameters,
+        names: Vec<CompleteDealing>,
+        dealings: &[Arc<Dealing>],
+        parts: &[PartEvidence],
+        complaints: Vec<Complaint>,
+    ) -> io::Result<Option<Self>> {
+        let held_names = dealings.iter().map(|dealing| (dealing.get_dealer(), dealing.get_hash()));
+        let is_valid = names.len() == parameters.dealers.get_quorum()
+            && names.is_sorted_by(|left, right| left.dealer < right.dealer)
+            && held_names.eq(names.iter().map(|named| (named.dealer, named.dealing_hash.0)));
+        let digests = parts.iter().map(|part| match part {
+            PartEvidence::Checked(CheckedPart { digests, .. }) | PartEvidence::Claimed(digests) => {
+                digests.clone()
+            }
+        });
+        let dealings = Vec::from_iter(dealings.iter().map(Arc::as_ref));
+        let sharing =
+            is_valid.then(|| DerivedSharing::new(parameters, names, &dealings, digests.collect()).ok());
+        sharing
+            .flatten()
+            .map(|sharing| Self::store_activation(store, parameters, &sharing, parts, complaints))
+            .transpose()
     }
 
     fn store_activation(
         store: &dyn Store,
         parameters: &CeremonyParameters,
-        sharing: &DerivedSharing<'_>,
+        sharing: &DerivedSharing,
+        parts: &[PartEvidence],
         complaints: Vec<Complaint>,
     ) -> io::Result<Self> {
         let entry =
             Entry::Activate { activation: sharing.activation, dealers: sharing.list_dealers(), complaints };
         let (hash, root) = (entry.compute_hash(), sharing.activation.transcript_root);
         for copy in 0..count_copies(&parameters.dealers) {
-            let objects = sharing.encode_objects().chain([(ObjectId::Entry(hash), encode_value(&entry))]);
+            let bundles = parts.iter().filter_map(|part| match part {
+                PartEvidence::Checked(part) => Some(part.encode_bundles(store, parameters)),
+                PartEvidence::Claimed(_) => None,
+            });
+            let objects = bundles
+                .flatten()
+                .chain([sharing.encode_object(), (ObjectId::Entry(hash), encode_value(&entry))].map(Ok));
             EndorsementFile { ceremony: parameters.get_id(), root, entry: hash, copy }
                 .write_to(store, objects)?;
         }

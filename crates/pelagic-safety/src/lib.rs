@@ -39,6 +39,7 @@ pub mod finality;
 mod keys;
 pub mod migration;
 mod participation;
+mod parts;
 pub mod readiness;
 mod receipts;
 mod recovery;
@@ -59,6 +60,7 @@ pub use keys::secrets::{
     StoredSecret,
 };
 pub use participation::CheckedParticipation;
+pub use parts::{CheckedPart, PartEvidence, list_skipping_members};
 pub use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, RecoveryProof};
 pub use signer::{Delivery, ObservedNonce, Signer, SigningRequest};
 pub use signing_state::SigningState;

@@ -75,7 +75,8 @@ impl SharingHistory {
             complaints: Vec::new(),
         });
         self.epochs.activate_refresh(ceremony.log, root, Duration::ZERO);
-        let transcript = Transcript { open_hash: root, dealings: Vec::new(), bundle_digests: Vec::new() };
+        let transcript =
+            Transcript { open_hash: root, dealings: Vec::new(), bundle_digests: vec![Vec::new()] };
         let sharing = Arc::new(Sharing {
             previous_root: Hash::ZERO,
             ceremony,

@@ -52,7 +52,7 @@ impl Aggregate {
             transcript: Transcript {
                 open_hash: parameters.open_hash,
                 dealings: dealings.collect(),
-                bundle_digests: Vec::new(),
+                bundle_digests: vec![Vec::new()],
             },
             public_sharing: self.public_sharing.clone(),
         })

@@ -1,5 +1,6 @@
 //! The proof that every receiver can obtain its sub-share of a dealing.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Deref;
@@ -14,9 +15,12 @@ use pelagic_dkg::{Ceremony, CeremonyError, Dealing, Format, PublicSharing, compu
 use super::bytes::{Bytes, Hash, encode_value};
 use super::committee::Committee;
 use super::entry::{Entry, Open, compute_ceremony_hash};
-use super::identifiers::CeremonyId;
+use super::identifiers::{CeremonyId, Position};
+use super::ranking::rank_members;
 use super::statement::{Claim, contains_index};
 
+/// The prefix of the blobs with the completions of the running ceremony that exceed its memory limit.
+pub const COMPLETION_PREFIX: &str = "completion-";
 /// Precedes a non-empty [`Completion::late_receivers`], where an encoding without them has the size of the bitmap.
 const LATE_RECEIVERS_TAG: u32 = u32::MAX;
 
@@ -62,6 +66,8 @@ pub struct CeremonyParameters {
     pub max_completion_size: usize,
     /// The dealers' and receivers' decoded keys, and the source sharing.
     pub ceremony: Ceremony,
+    /// By dealer: its rank in a permutation that `open_hash` determines (K12).
+    pub dealer_ranks: Vec<u16>,
 }
 
 impl BorshSerialize for Completion {
@@ -163,6 +169,17 @@ impl HashedCompletion {
     pub fn get_hash(&self) -> Hash {
         self.hash
     }
+
+    /// Returns the name of the blob that holds the completion `hash` during its ceremony.
+    pub fn format_blob_name(hash: &Hash) -> String {
+        format!("{COMPLETION_PREFIX}{hash}")
+    }
+}
+
+impl Borrow<Completion> for HashedCompletion {
+    fn borrow(&self) -> &Completion {
+        &self.completion
+    }
 }
 
 impl Deref for HashedCompletion {
@@ -193,7 +210,10 @@ impl CeremonyParameters {
         )?;
         let dealing_size = ceremony.get_dealing_size();
         let max_completion_size = Completion::compute_max_size(ceremony.get_format(), &dealers, &receivers);
+        let dealer_ranks =
+            rank_members(&open_hash, Position::Entry(open.header.ceremony), dealers.get_size());
         Ok(Self {
+            dealer_ranks,
             genesis_hash,
             open,
             open_hash,

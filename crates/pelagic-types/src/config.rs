@@ -57,6 +57,10 @@ pub struct Config {
     pub endorsement_delay: Duration,
     /// With fewer receivers, all dealings together are too small for the aggregated check to gain anything (K11).
     pub min_aggregated_committee_size: u16,
+    /// From this many dealers, the completions are divided into parts (K12). All members need the same value.
+    pub min_divided_committee_size: u16,
+    /// The bytes of such a ceremony's completions that stay in memory. The others wait on the disk.
+    pub max_completion_memory: usize,
     /// The least time that the aggregated check must have. It grows by as much for each 256 members.
     pub aggregation_delay: Duration,
     /// About this many dealers keep the dealings for `verify-transcript` without being configured to.
@@ -127,6 +131,8 @@ impl Config {
             candidate_delay: scale_round_trip(280),
             endorsement_delay: scale_round_trip(2000),
             min_aggregated_committee_size: 64,
+            min_divided_committee_size: crate::bundle_part::MIN_DIVIDED_COMMITTEE_SIZE,
+            max_completion_memory: 64 << 20,
             aggregation_delay: scale_round_trip(3200),
             archive_count: 24,
             ceremony_linger: Duration::from_secs(15),

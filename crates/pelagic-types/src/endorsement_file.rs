@@ -1,4 +1,4 @@
-//! All that an endorser of an Activate keeps, in one blob: every bundle, the sharing and the entry.
+//! All that an endorser of an Activate keeps, in one blob: the bundles of its parts, the sharing and the entry.
 //!
 //! The blob is the objects' parts, an index, and a footer. It is read in ranges, and each object's hash is its checksum.
 
@@ -17,7 +17,7 @@ use super::store::{Store, tolerate_error};
 pub const ENDORSEMENT_PREFIX: &str = "endorsed-";
 const VERSION: u8 = 1;
 const FOOTER_SIZE: u32 = 37;
-/// The index of 1,000 bundles is smaller, in bytes.
+/// The index of 1,000 bundles in each part is smaller, in bytes.
 const MAX_INDEX_SIZE: u32 = 1 << 20;
 
 /// Names one such blob.
@@ -58,6 +58,37 @@ struct Encoder {
     size: u64,
     /// The common part of the preceding bundle.
     common: (Vec<u8>, Extent),
+}
+
+/// An endorsement file whose index is intact.
+pub struct EndorsementIndex {
+    name: String,
+    entries: Vec<IndexEntry>,
+}
+
+/// A corrupt or deleted file is an error of the kind `InvalidData`.
+fn read_range(store: &dyn Store, name: &str, start: SeekFrom, size: u32) -> io::Result<Vec<u8>> {
+    store.read_blob_range(name, start, size as usize)?.ok_or(io::ErrorKind::InvalidData.into())
+}
+
+impl EndorsementIndex {
+    /// Returns whether the file was written with `id`.
+    pub fn contains_object(&self, id: &ObjectId) -> bool {
+        self.entries.iter().any(|entry| entry.id == *id)
+    }
+
+    /// Returns the encoding of `id` if it is intact in this file.
+    pub fn read_intact_object(&self, store: &dyn Store, id: &ObjectId) -> io::Result<Option<Vec<u8>>> {
+        let Some(entry) = self.entries.iter().find(|entry| entry.id == *id) else { return Ok(None) };
+        let read_extent =
+            |extent: Extent| read_range(store, &self.name, SeekFrom::Start(extent.offset), extent.size);
+        let encoded = read_extent(entry.own).and_then(|own| match entry.common {
+            Some(common) => Ok(join_bundle(&read_extent(common)?, &own)),
+            None => Ok(own),
+        });
+        Ok(tolerate_error(encoded, io::ErrorKind::InvalidData)?
+            .filter(|encoded| id.matches_encoding(encoded)))
+    }
 }
 
 fn compute_index_hash(encoded: &[u8]) -> Hash {
@@ -116,22 +147,33 @@ impl EndorsementFile {
 
     /// Returns the encoding of `id` if it is intact in this file.
     pub fn read_intact_object(&self, store: &dyn Store, id: &ObjectId) -> io::Result<Option<Vec<u8>>> {
-        let encoded = tolerate_error(self.read_object(store, id), io::ErrorKind::InvalidData)?.flatten();
-        Ok(encoded.filter(|encoded| id.matches_encoding(encoded)))
+        self.read_index(store)?.map_or(Ok(None), |index| index.read_intact_object(store, id))
     }
 
-    /// Makes the encoded `objects` durable, with one in memory at a time.
+    /// Returns `None` if the file is missing, or its index is corrupt.
+    pub fn read_index(&self, store: &dyn Store) -> io::Result<Option<EndorsementIndex>> {
+        let name = self.to_string();
+        let entries = tolerate_error(read_entries(store, &name), io::ErrorKind::InvalidData)?;
+        Ok(entries.map(|entries| EndorsementIndex { name, entries }))
+    }
+
+    /// Makes the encoded `objects` durable, with one in memory at a time. After an error among them, the file has no index.
     pub fn write_to(
         &self,
         store: &dyn Store,
-        objects: impl Iterator<Item = (ObjectId, Vec<u8>)>,
+        objects: impl Iterator<Item = io::Result<(ObjectId, Vec<u8>)>>,
     ) -> io::Result<()> {
-        let mut encoder = Encoder::default();
-        let mut parts = objects.map(Some).chain([None]).map(|object| match object {
-            Some((id, encoded)) => encoder.encode_object(id, encoded),
-            None => std::mem::take(&mut encoder).encode_index(),
+        let (mut encoder, mut result) = (Encoder::default(), Ok(()));
+        let parts = objects.map(Some).chain([None]).map_while(|object| match object {
+            Some(Ok((id, encoded))) => Some(encoder.encode_object(id, encoded)),
+            Some(Err(error)) => {
+                result = Err(error);
+                None
+            }
+            None => Some(std::mem::take(&mut encoder).encode_index()),
         });
-        store.write_blob_parts(&self.to_string(), &mut parts)
+        store.write_blob_parts(&self.to_string(), &mut parts.fuse())?;
+        result
     }
 
     fn parse_name(name: &str) -> Option<Self> {
@@ -143,31 +185,19 @@ impl EndorsementFile {
             ceremony: fields.next()?.parse().ok()?,
         })
     }
+}
 
-    /// A corrupt or deleted file is an error of the kind `InvalidData`.
-    fn read_object(&self, store: &dyn Store, id: &ObjectId) -> io::Result<Option<Vec<u8>>> {
-        let name = self.to_string();
-        let read_range = |start, size: u32| -> io::Result<Vec<u8>> {
-            store.read_blob_range(&name, start, size as usize)?.ok_or(io::ErrorKind::InvalidData.into())
-        };
-        let read_suffix = |size: u32| read_range(SeekFrom::End(-i64::from(size)), size);
-        let footer: Footer = borsh::from_slice(&read_suffix(FOOTER_SIZE)?)?;
-        if footer.version != VERSION || footer.index_size > MAX_INDEX_SIZE {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        let index = &read_suffix(footer.index_size + FOOTER_SIZE)?[..footer.index_size as usize];
-        if compute_index_hash(index) != footer.index_hash {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        let index: Vec<IndexEntry> = borsh::from_slice(index)?;
-        let Some(entry) = index.iter().find(|entry| entry.id == *id) else { return Ok(None) };
-        let read_extent = |extent: Extent| read_range(SeekFrom::Start(extent.offset), extent.size);
-        let own = read_extent(entry.own)?;
-        Ok(Some(match entry.common {
-            Some(common) => join_bundle(&read_extent(common)?, &own),
-            None => own,
-        }))
+fn read_entries(store: &dyn Store, name: &str) -> io::Result<Vec<IndexEntry>> {
+    let read_suffix = |size: u32| read_range(store, name, SeekFrom::End(-i64::from(size)), size);
+    let footer: Footer = borsh::from_slice(&read_suffix(FOOTER_SIZE)?)?;
+    if footer.version != VERSION || footer.index_size > MAX_INDEX_SIZE {
+        return Err(io::ErrorKind::InvalidData.into());
     }
+    let index = &read_suffix(footer.index_size + FOOTER_SIZE)?[..footer.index_size as usize];
+    if compute_index_hash(index) != footer.index_hash {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    borsh::from_slice(index)
 }
 
 impl fmt::Display for EndorsementFile {
@@ -201,7 +231,7 @@ mod tests {
             bundles.into_iter().chain([(ObjectId::Entry(entry), encode_value(&Entry::CarryOver))]),
         );
         let file = EndorsementFile { ceremony: create_position(3, 1), root: Bytes([7; 32]), entry, copy };
-        file.write_to(store, objects.iter().cloned()).unwrap();
+        file.write_to(store, objects.iter().cloned().map(Ok)).unwrap();
         assert!(EndorsementFile::list_files(store).unwrap().contains(&file));
         (file.to_string(), objects)
     }

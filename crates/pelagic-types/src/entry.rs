@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_dkg::{Complaint, Format, Registration};
 
 use super::aggregate::Aggregate;
+use super::bundle_part::BundleDigests;
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::{CeremonyId, LogPosition, PeerId};
 use super::report::CeremonyKind;
@@ -127,8 +128,9 @@ pub struct CompleteDealing {
 pub enum Draft {
     /// The entry itself.
     Open(Open),
-    /// `q` dealings, and complaints against other dealers. Both ascend by dealer.
-    Activate { dealings: Vec<CompleteDealing>, complaints: Vec<Complaint> },
+    /// `q` dealings, and complaints against other dealers. Both ascend by dealer. `part_digests` is empty unless the
+    /// ceremony is divided (K12).
+    Activate { dealings: Vec<CompleteDealing>, complaints: Vec<Complaint>, part_digests: Vec<BundleDigests> },
     /// An Activate of `aggregate`, with the sum of every receiver's signature on it (K11).
     Aggregate { aggregate: Aggregate, acknowledgements: Bytes<48> },
 }

@@ -9,6 +9,7 @@ pub mod address;
 pub mod aggregate;
 pub mod block;
 pub mod bundle_file;
+pub mod bundle_part;
 pub mod bytes;
 pub mod combiner;
 pub mod committee;

@@ -344,6 +344,8 @@ pub enum Request {
     Chunk { first_height: Height, height_count: u16, hash: Hash, fingerprints: Option<Fingerprints> },
     /// The [`super::aggregate::Aggregate`] with this `transcript_root`.
     Aggregate(Hash),
+    /// The [`super::bundle_part::BundlePart`] with this index in the recipient's own selection for `ceremony`.
+    BundlePart { ceremony: CeremonyId, part: u8 },
 }
 
 impl Lane {
@@ -378,6 +380,7 @@ impl Request {
             Self::GenesisSeal => compute_final_size(committee_size) + 2 * quorum,
             Self::SegmentSeal(_) => MAX_MANIFEST_SIZE,
             Self::Dealing(_) => 52 * member_count,
+            Self::BundlePart { .. } => 18 * member_count,
             Self::CompletionList { .. } => 4 + 33 * member_count,
             Self::Completion(_) => compute_encryption_size(Format::V2, member_count - quorum),
         }

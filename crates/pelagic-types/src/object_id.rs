@@ -30,7 +30,7 @@ impl ObjectId {
     /// Returns the bundles of `transcript` with their receivers.
     pub fn iterate_bundles(transcript: &Transcript) -> impl Iterator<Item = (u16, Self)> {
         let ceremony_hash = compute_ceremony_hash(&transcript.open_hash);
-        let digests = transcript.bundle_digests.iter();
+        let digests = transcript.bundle_digests.iter().flatten();
         digests.map(move |&(receiver, digest)| (receiver, Self::Bundle { ceremony_hash, receiver, digest }))
     }
 

@@ -1,16 +1,21 @@
 //! What a certificate's `transcript_root` commits to.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_dkg::{PublicSharing, SharingError};
+use pelagic_dkg::{PublicSharing, SharingError, compute_bundle_digest};
 
+use super::bundle_part::{BundleDigests, PART_COUNT};
 use super::bytes::{Hash, encode_value};
-use super::entry::CompleteDealing;
+use super::entry::{CompleteDealing, compute_ceremony_hash};
 use super::identifiers::CeremonyId;
+use super::object_id::ObjectId;
 
 const TAG_V1: &str = "PELAGIC-TRANSCRIPT-V1";
 const TAG_V2: &str = "PELAGIC-TRANSCRIPT-V2";
+/// Precedes the digests of [`PART_COUNT`] parts, where an encoding with one part has the number of its digests.
+const PARTS_TAG: u32 = u32::MAX;
 
 /// The preimage of a `transcript_root`. `T` is [`Transcript`], or the entry hashes of a version 0.1 ceremony.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,14 +31,14 @@ pub struct SharingRecord<T = Transcript> {
 }
 
 /// All that a receiver needs to authenticate its sub-shares.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Transcript {
     /// The hash of the Open entry.
     pub open_hash: Hash,
     /// The `q` dealings, ascending by dealer.
     pub dealings: Vec<CompleteDealing>,
-    /// Each receiver that has verifiable encryptions, with the digest of their bundle.
-    pub bundle_digests: Vec<(u16, Hash)>,
+    /// The bundles of each part. There is one part unless the ceremony was divided (K12).
+    pub bundle_digests: Vec<BundleDigests>,
 }
 
 /// A transcript of either format.
@@ -56,6 +61,50 @@ pub struct Sharing {
     pub transcript: VersionedTranscript,
     /// The group key and public shares.
     pub public: Arc<PublicSharing>,
+}
+
+impl BorshSerialize for Transcript {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.open_hash, &self.dealings).serialize(writer)?;
+        if self.bundle_digests.len() != 1 {
+            assert_eq!(
+                self.bundle_digests.len(),
+                PART_COUNT,
+                "K12: a transcript has one part or `PART_COUNT`"
+            );
+            PARTS_TAG.serialize(writer)?;
+        }
+        self.bundle_digests.iter().try_for_each(|digests| digests.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Transcript {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (open_hash, dealings, tag): (_, _, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        let bundle_digests = match tag {
+            PARTS_TAG => <[BundleDigests; PART_COUNT]>::deserialize_reader(reader)?.into(),
+            count => vec![Vec::deserialize_reader(&mut io::Read::chain(&count.to_le_bytes()[..], reader))?],
+        };
+        Ok(Self { open_hash, dealings, bundle_digests })
+    }
+}
+
+impl Transcript {
+    /// Returns the bundles of `receiver`: at most one per part.
+    pub fn list_bundles(&self, receiver: u16) -> Vec<ObjectId> {
+        ObjectId::iterate_bundles(self).filter_map(|(owner, id)| (owner == receiver).then_some(id)).collect()
+    }
+
+    /// Returns the concatenation of `bundles`, and its digest unless it is empty. Returns `None` unless they are those of
+    /// [`Self::list_bundles`].
+    pub fn join_bundles(&self, receiver: u16, bundles: &[&[u8]]) -> Option<(Vec<u8>, Option<[u8; 32]>)> {
+        let (ids, joined) = (self.list_bundles(receiver), bundles.concat());
+        let ceremony_hash = compute_ceremony_hash(&self.open_hash);
+        let digest = (!ids.is_empty()).then(|| compute_bundle_digest(&ceremony_hash.0, receiver, &joined));
+        (ids.len() == bundles.len()
+            && ids.iter().zip(bundles).all(|(id, bundle)| id.matches_encoding(bundle)))
+        .then_some((joined, digest))
+    }
 }
 
 impl SharingRecord {
@@ -141,10 +190,16 @@ mod tests {
     fn decoded_sharing_of_either_version_encodes_to_its_preimage() {
         let (previous_root, open_hash) = (Bytes([1; 32]), Bytes([2; 32]));
         let (ceremony, public_sharing) = (CeremonyId::default(), create_public_sharing().encode());
-        let transcript = Transcript { open_hash, dealings: Vec::new(), bundle_digests: vec![(3, open_hash)] };
+        let transcript = (open_hash, Vec::<CompleteDealing>::new(), vec![(3u16, open_hash)]);
+        let divided = Transcript {
+            open_hash,
+            dealings: Vec::new(),
+            bundle_digests: vec![vec![(3, open_hash)]; PART_COUNT],
+        };
         for (tag, encoded) in [
             (TAG_V1, encode_value(&(previous_root, ceremony, vec![open_hash], &public_sharing))),
             (TAG_V2, encode_value(&(previous_root, ceremony, transcript, &public_sharing))),
+            (TAG_V2, encode_value(&(previous_root, ceremony, divided, &public_sharing))),
         ] {
             let sharing = Sharing::decode(
                 &Hash::compute_tagged(tag, &encoded),

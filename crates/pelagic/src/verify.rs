@@ -116,12 +116,20 @@ pub fn run_verify_transcript(arguments: &TranscriptArguments) -> Result<()> {
     let (anchor, certificate) = arguments.input.verify_certificate()?;
     let node = StoppedNode::open(&arguments.data_directory).mark_usage_error()?;
     let root = Bytes(certificate.body.transcript_root);
-    let (ceremony, group_key) = verify_transcript(node.get_store(), node.get_genesis_hash(), root)
-        .with_context(|| format!("cannot verify transcript {root}"))?;
+    let (ceremony, group_key, missing_count) =
+        verify_transcript(node.get_store(), node.get_genesis_hash(), root)
+            .with_context(|| format!("cannot verify transcript {root}"))?;
     ensure!(
         group_key == *anchor.get_group_public_key(),
         "transcript {root} produces the group key {}, which is not the trust anchor's",
         encode_hex(&group_key.to_bytes())
     );
-    Ok(writeln!(stdout(), "valid transcript {root}\n{}", describe_ceremony(&ceremony))?)
+    writeln!(stdout(), "valid transcript {root}\n{}", describe_ceremony(&ceremony))?;
+    if missing_count > 0 {
+        writeln!(
+            stdout(),
+            "not verified: the completions of {missing_count} dealers, which only a node with retain_transcripts keeps"
+        )?;
+    }
+    Ok(())
 }

@@ -198,7 +198,7 @@ impl Forgery {
         let others = self.announced.take_if(|announced| announced.len() + 1 >= dealers.get_quorum())?;
         let mut dealings = Vec::from_iter(others.into_values().take(dealers.get_quorum() - 1).chain([own]));
         dealings.sort_by_key(|named| named.dealer);
-        let draft = Draft::Activate { dealings, complaints: Vec::new() };
+        let draft = Draft::Activate { dealings, complaints: Vec::new(), part_digests: Vec::new() };
         context.forged_responses.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).ok()?);
         let position = CeremonyId { index: ceremony.index + 1, ..ceremony };
         context.send_message(

@@ -26,7 +26,8 @@ const HONEST_POLYNOMIAL: Polynomial = [2, 1, 3, 0];
 pub struct AggregationModel {
     /// The rules in force.
     pub rules: Rules,
-    /// Whether each coefficient of the aggregate exceeds the honest one by at most 1. That suffices for a counterexample.
+    /// Whether each coefficient of the aggregate exceeds the honest one by at most 1, and each sum is the honest or the
+    /// aggregate's share. That suffices for a counterexample.
     pub has_small_offsets: bool,
 }
 
@@ -81,11 +82,16 @@ fn iterate_polynomials() -> impl Iterator<Item = Polynomial> {
 
 /// Returns the value at zero of the polynomial of degree `q - 1` through the `shares`.
 fn interpolate_secret(shares: &[(MemberId, Value)]) -> Value {
-    let matches_shares = |polynomial: &Polynomial| {
-        polynomial[QUORUM as usize] == 0
-            && shares.iter().all(|(id, share)| evaluate_share(*polynomial, *id) == *share)
+    let divide = |dividend: Value, divisor: Value| {
+        dividend * (divisor.pow(u32::from(MODULUS) - 2) % MODULUS) % MODULUS
     };
-    iterate_polynomials().find(matches_shares).expect("`q` shares determine a polynomial")[0]
+    let weigh_share = |&(id, share): &(MemberId, Value)| {
+        let others = shares.iter().filter(|(other, _)| *other != id);
+        others.fold(share, |term, (other, _)| {
+            term * divide(other + 1, (other + MODULUS - id) % MODULUS) % MODULUS
+        })
+    };
+    shares.iter().map(weigh_share).sum::<Value>() % MODULUS
 }
 
 impl State {
@@ -142,7 +148,12 @@ impl Model for AggregationModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for id in state.list_correct().iter() {
             let receiver = state.receivers[usize::from(id)];
-            for offset in 0..MODULUS {
+            let matching_offset = (evaluate_share(state.aggregate, id) + MODULUS
+                - evaluate_share(HONEST_POLYNOMIAL, id))
+                % MODULUS;
+            for offset in
+                (0..MODULUS).filter(|offset| !self.has_small_offsets || [0, matching_offset].contains(offset))
+            {
                 actions
                     .extend([Action::CheckExcerpts { id, offset }, Action::AcknowledgeOther { id, offset }]);
             }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use pelagic_model::{
     AggregationModel, AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel,
-    CommitBounds, CommitModel, ReceiptModel, RecoveryBounds, RecoveryModel, RetirementBounds,
+    CommitBounds, CommitModel, PartModel, ReceiptModel, RecoveryBounds, RecoveryModel, RetirementBounds,
     RetirementModel, Rule, Rules, Search, check_model,
 };
 
@@ -34,6 +34,11 @@ enum ModelCommand {
     },
     /// Checks the aggregated check of a reshare
     Aggregation {
+        #[command(subcommand)]
+        search: Search,
+    },
+    /// Checks the endorsers and holders of one part of a divided handoff
+    Parts {
         #[command(subcommand)]
         search: Search,
     },
@@ -93,6 +98,7 @@ fn main() -> ExitCode {
         ModelCommand::Aggregation { search } => {
             check_model(AggregationModel { rules, has_small_offsets: false }, search, thread_count, None)
         }
+        ModelCommand::Parts { search } => check_model(PartModel { rules }, search, thread_count, None),
         ModelCommand::Archive { search } => check_model(ArchiveModel { rules }, search, thread_count, None),
         ModelCommand::Commits { bounds, search } => {
             check_model(CommitModel { rules, bounds }, search, thread_count, None)

@@ -41,6 +41,12 @@ pub enum Rule {
     AggregateGroupKey,
     /// K11: an endorser requires its degree to be below `q`.
     AggregateDegree,
+    /// K12: an endorser that does not skip a part verifies its completions and digests.
+    PartCheck,
+    /// K12: `q - f - 2` endorsers skip a part. Without: one more does.
+    PartHolderBound,
+    /// K12: the leavers are among them.
+    LeaversSkipParts,
     /// K4: an activated dealing covers every receiver. Without: a dishonest dealer needs only `q` acknowledgements.
     Completeness,
     /// R3: `q` endorsers store the bundles. Without: `q - 1` suffice.
@@ -131,7 +137,7 @@ pub enum Rule {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Rules {
     /// One bit per rule.
-    disabled_mask: u64,
+    disabled_mask: u128,
 }
 
 impl Rules {

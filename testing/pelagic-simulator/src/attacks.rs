@@ -140,6 +140,7 @@ fn draw_synchronous_parameters(rng: &mut Rng, parameters: Parameters) -> Paramet
         config: Config {
             collector_count: parameters.config.collector_count,
             min_aggregated_committee_size: parameters.config.min_aggregated_committee_size,
+            min_divided_committee_size: parameters.config.min_divided_committee_size,
             archive_count: parameters.config.archive_count,
             aggregation_delay: parameters.config.aggregation_delay,
             ..Config::default()

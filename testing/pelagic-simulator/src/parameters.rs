@@ -156,6 +156,7 @@ fn draw_config(rng: &mut Rng) -> Config {
         }),
         retry_fan_out: draw_limit(rng, 1, 2, config.retry_fan_out),
         min_aggregated_committee_size: choose_item(rng, &[4, config.min_aggregated_committee_size]),
+        min_divided_committee_size: choose_item(rng, &[4, config.min_divided_committee_size]),
         aggregation_delay: Duration::from_millis(choose_item(rng, &[1, 100, 2000])),
         // As in a large committee, most members have no archive.
         archive_count: 1,

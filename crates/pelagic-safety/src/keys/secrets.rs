@@ -143,12 +143,7 @@ impl DealerKey {
         let signature = self.identity.authentication_key.sign_message(&unsigned.compute_signed_digest().0);
         let completion = HashedCompletion::new(Completion { signature: Bytes(signature), ..unsigned });
         let is_valid = parameters.verify_coverage(&[(&dealing, &completion)], rng) == [true];
-        is_valid.then_some(CheckedCompletion {
-            open_hash: parameters.open_hash,
-            dealing,
-            completion,
-            proof: Proof::Verified,
-        })
+        is_valid.then(|| CheckedCompletion::new(parameters, dealing, completion, Proof::Verified))
     }
 }
 

@@ -130,6 +130,7 @@ fn violates_an_invariant_without_each_rule() {
             _ if agreement::DEPENDENCIES.iter().any(|(other, ..)| *other == rule) => continue,
             _ if crate::archive::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if crate::aggregation::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
+            _ if crate::parts::RULES.contains(&rule) => continue,
             _ if recovery::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if retirement::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if commits::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,

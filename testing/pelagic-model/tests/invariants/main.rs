@@ -5,6 +5,7 @@ mod agreement;
 mod archive;
 mod ceremony;
 mod commits;
+mod parts;
 mod receipts;
 mod recovery;
 mod retirement;

@@ -129,6 +129,7 @@ impl Costs {
             Message::Request(
                 request @ (Request::Dealing(_)
                 | Request::Aggregate(_)
+                | Request::BundlePart { .. }
                 | Request::Completion(_)
                 | Request::Draft(_)
                 | Request::CompletionList { .. }),

@@ -110,8 +110,11 @@ impl Secrets {
         };
         let transcript = activation.sharing.get_transcript().expect("a current ceremony made `activation`");
         read_object(ObjectId::Sharing(activation.root))?;
-        let bundle_id = ObjectId::iterate_bundles(transcript).find(|(owner, _)| *owner == receiver);
-        let bundle = bundle_id.map(|(_, id)| read_object(id)).transpose()?.unwrap_or_default();
+        let bundles: Vec<_> =
+            transcript.list_bundles(receiver).into_iter().map(read_object).collect::<Result<_, _>>()?;
+        let (bundle, bundle_digest) = transcript
+            .join_bundles(receiver, &Vec::from_iter(bundles.iter().map(Vec::as_slice)))
+            .ok_or("a stored bundle differs from its digest")?;
         let (contents, named_key) =
             (disk.lock_contents(), activation.open.keys[usize::from(receiver)].get_encryption_key());
         let is_above_floor = contents.find_floor().is_some_and(|floor| floor <= header.ceremony);
@@ -144,11 +147,7 @@ impl Secrets {
                 .collect::<Vec<_>>(),
             acknowledged: &acknowledged,
             bundle: &bundle,
-            bundle_digest: transcript
-                .bundle_digests
-                .iter()
-                .find(|(owner, _)| *owner == receiver)
-                .map(|(_, digest)| digest.0),
+            bundle_digest,
             sharing: &activation.sharing.public,
         };
         sources.recover_share(&key).map(drop).map_err(|error| error.to_string())

@@ -13,6 +13,7 @@ use pelagic_protocol::types::record::Record;
 use pelagic_protocol::types::sharing::Sharing;
 use pelagic_protocol::types::statement::{Statement, Value, Vote, contains_index};
 use pelagic_protocol::{Bytes, Committee, Hash, SecretName};
+use pelagic_protocol::{list_skipping_members, load_ceremony};
 
 use super::certificates::Ledger;
 use super::control_log::ControlLog;
@@ -332,11 +333,21 @@ impl Sender<'_> {
             }
             Entry::Activate { activation, .. } => {
                 Sharing::read_from(disk, activation.transcript_root, Origin::OwnStore).is_ok_and(|sharing| {
-                    sharing
-                        .get_transcript()
-                        .into_iter()
-                        .flat_map(ObjectId::iterate_bundles)
-                        .all(|(_, id)| has_object(id))
+                    let Some(mut transcript) = sharing.get_transcript().cloned() else { return true };
+                    if transcript.bundle_digests.len() > 1 {
+                        let Ok(Some(parameters)) =
+                            load_ceremony(disk, self.cluster.genesis.hash, sharing.ceremony)
+                        else {
+                            return true;
+                        };
+                        let endorser = parameters.dealers.find_index(&self.node.get_peer());
+                        for (digests, skipping) in
+                            transcript.bundle_digests.iter_mut().zip(list_skipping_members(&parameters))
+                        {
+                            digests.retain(|_| endorser.is_none_or(|index| !skipping.contains(&index)));
+                        }
+                    }
+                    ObjectId::iterate_bundles(&transcript).all(|(_, id)| has_object(id))
                 })
             }
             _ => false,

@@ -140,7 +140,7 @@ fn measure_handoff_under_late_responses(
             for sender in script.dishonest.clone() {
                 let hash = script.generate_hash();
                 let dealings = vec![CompleteDealing { dealer: 0, dealing_hash: hash, completion_hash: hash }];
-                let draft = Draft::Activate { dealings, complaints: Vec::new() };
+                let draft = Draft::Activate { dealings, complaints: Vec::new(), part_digests: Vec::new() };
                 drafts.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).unwrap());
                 let draft = draft.compute_hash();
                 script.broadcast_message(

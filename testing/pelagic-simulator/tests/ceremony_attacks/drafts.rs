@@ -149,8 +149,11 @@ fn draft_with_an_invalid_encryption_gets_no_endorsement_quorum() {
                 let names = dealings.iter().map(|(&dealer, &(dealing_hash, completion_hash))| {
                     CompleteDealing { dealer, dealing_hash, completion_hash }
                 });
-                let draft =
-                    Draft::Activate { dealings: names.take(quorum).collect(), complaints: Vec::new() };
+                let draft = Draft::Activate {
+                    dealings: names.take(quorum).collect(),
+                    complaints: Vec::new(),
+                    part_digests: Vec::new(),
+                };
                 forger.responses.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).unwrap());
                 script.broadcast_message(
                     FORGER,

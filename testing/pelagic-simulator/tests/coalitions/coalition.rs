@@ -316,7 +316,7 @@ impl Coalition {
 
     /// Serves the Activate draft that names `dealings`, and announces it as the candidate of `proposer` for `position`.
     pub fn announce_draft(&mut self, proposer: usize, position: LogPosition, dealings: Vec<CompleteDealing>) {
-        let draft = Draft::Activate { dealings, complaints: Vec::new() };
+        let draft = Draft::Activate { dealings, complaints: Vec::new(), part_digests: Vec::new() };
         self.responses.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).unwrap());
         let Simulation { nodes, genesis, .. } = &self.simulation;
         let candidate =

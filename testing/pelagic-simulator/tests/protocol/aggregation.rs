@@ -79,7 +79,7 @@ fn only_the_aggregator_and_the_archives_download_dealings() {
         .filter(|(_, message)| matches!(message, Message::Request(Request::Dealing(_))));
     let expected = BTreeSet::from_iter((0..25).step_by(2).chain([aggregator]));
     assert_eq!(BTreeSet::from_iter(requests.map(|(envelope, _)| envelope.sender)), expected);
-    let (report, _) =
+    let (report, ..) =
         verify_transcript(simulation.nodes[2].get_store(), simulation.genesis.hash, root).unwrap();
     assert_eq!(report.dealers, Vec::from_iter(0..17));
 }

@@ -161,7 +161,7 @@ fn false_accuser_causes_no_encryption() {
     let node = &simulation.nodes[0];
     let root = node.get_status().unwrap().ceremony.unwrap().transcript_root.unwrap();
     let sharing = Sharing::read_from(node.get_store(), root, Origin::OwnStore).unwrap();
-    assert_eq!(sharing.get_transcript().unwrap().bundle_digests, []);
+    assert_eq!(sharing.get_transcript().unwrap().bundle_digests, [[]]);
 }
 
 /// K1, K4: the lead starts at height 31, and the phase window lasts ten heights.

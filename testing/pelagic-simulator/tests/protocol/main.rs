@@ -14,6 +14,7 @@ mod hints;
 mod latency;
 mod overload;
 mod participation;
+mod parts;
 mod paused_proposers;
 mod pipelined_views;
 mod refreshes;

@@ -31,6 +31,7 @@ use super::jobs::{SessionResult, spawn_session_job};
 use super::receiver::find_receiver_key;
 use super::registry::compute_window;
 use super::window::{Timestamp, compute_max_open_delay};
+use crate::ceremony::reconfiguration::compute_endorsement_delay;
 use crate::context::Context;
 use crate::io::{CeremonyStep, Event};
 use crate::sync::{Download, Downloader};
@@ -266,9 +267,8 @@ impl Aggregation {
             ))
         });
         // A fallback would be wasted while a valid draft gets its endorsements.
-        let extension = context.config.endorsement_delay.min(context.get_phase_window())
-            * EXTENSION_DELAY_COUNT
-            * self.has_verified_sum().into();
+        let extension =
+            compute_endorsement_delay(context) * EXTENSION_DELAY_COUNT * self.has_verified_sum().into();
         if self.has_failed
             || self.lacks_own_share(context, signer)
             || self

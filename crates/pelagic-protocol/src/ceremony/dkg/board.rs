@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use pelagic_dkg::{Complaint, Dealing};
-use pelagic_safety::{CheckedCompletion, Exemption};
+use pelagic_safety::{CheckedCompletion, CheckedPart, Exemption};
+use pelagic_types::bundle_part::{BundleDigests, PART_COUNT};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::entry::CompleteDealing;
 use pelagic_types::message::Request;
 
 use super::item_store::{ItemStatus, ItemStore};
+use super::parts::Parts;
 use super::verifier::{Proofs, Verifier};
 use crate::ceremony::reconfiguration::Preparation;
 use crate::context::Context;
@@ -17,12 +19,16 @@ use crate::sync::{Download, Downloader, Priority, Progress};
 
 /// The complete dealings and the accused dealings that a draft names.
 pub(super) struct Evidence {
+    pub dealings: Vec<Arc<Dealing>>,
+    /// Those outside the parts that this validator skips.
     pub complete: Vec<CheckedCompletion>,
     pub accused: Vec<(Arc<Dealing>, Complaint)>,
 }
 
 pub(super) struct Board {
     pub items: ItemStore,
+    /// `None` unless the ceremony is divided (K12).
+    pub parts: Option<Parts>,
     verifier: Verifier,
     /// What this pass has required for the own selection.
     selected: Vec<CompleteDealing>,
@@ -32,16 +38,19 @@ pub(super) struct Board {
     is_downloading_dealings: bool,
 }
 
-fn list_requests(named: &CompleteDealing) -> [(u16, Request); 2] {
-    [Request::Dealing(named.dealing_hash), Request::Completion(named.completion_hash)]
-        .map(|request| (named.dealer, request))
+/// Returns the requests for the dealing of `named`, and for its completion unless that `is_skipped`.
+fn list_requests(named: &CompleteDealing, is_skipped: bool) -> impl Iterator<Item = (u16, Request)> + use<> {
+    let (dealer, completion) =
+        (named.dealer, (!is_skipped).then_some(Request::Completion(named.completion_hash)));
+    [Request::Dealing(named.dealing_hash)].into_iter().chain(completion).map(move |request| (dealer, request))
 }
 
 impl Board {
-    pub fn new(parameters: Arc<CeremonyParameters>, exemption: Exemption) -> Self {
+    pub fn new(parameters: Arc<CeremonyParameters>, exemption: Exemption, parts: Option<Parts>) -> Self {
         Self {
             items: ItemStore::new(parameters),
-            verifier: Verifier::new(exemption),
+            verifier: Verifier::new(parts.is_none().then_some(exemption)),
+            parts,
             selected: Vec::new(),
             required: Vec::new(),
             accused_dealings: Vec::new(),
@@ -84,6 +93,34 @@ impl Board {
         }
     }
 
+    /// Returns whether the own selection may include `named`: it is verified, or its completion may be skipped.
+    pub fn is_obtained(&self, named: &CompleteDealing) -> bool {
+        self.items.find_complete(named).is_some()
+            || (self.is_presumed(named) && self.items.find_announced_dealing(named.dealer).is_some())
+    }
+
+    /// Returns the digests of this `part` of `names`, once they are derived from the completions here.
+    pub fn require_digests(&mut self, names: &[CompleteDealing], part: usize) -> Option<BundleDigests> {
+        let names = self.items.get_parameters().select_part(names, part);
+        Some(self.parts.as_mut()?.require_checked(names)?.get_digests().clone())
+    }
+
+    /// Like [`Self::require_digests`] for all parts, of which an undivided ceremony has none.
+    pub fn require_all_digests(&mut self, names: &[CompleteDealing]) -> Option<Vec<BundleDigests>> {
+        let digests = Vec::from_iter((0..self.count_parts()).map(|part| self.require_digests(names, part)));
+        digests.into_iter().collect()
+    }
+
+    /// Returns this `part` of `names`, if it has been derived.
+    pub fn find_part(&self, names: &[CompleteDealing], part: usize) -> Option<&CheckedPart> {
+        self.parts.as_ref()?.find_checked(&self.items.get_parameters().select_part(names, part))
+    }
+
+    /// Returns the number of a draft's `part_digests`.
+    pub fn count_parts(&self) -> usize {
+        if self.parts.is_some() { PART_COUNT } else { 0 }
+    }
+
     /// Downloads and verifies the items that their dealer has announced as `named`. Returns whether they have failed.
     pub fn require_announced(
         &mut self,
@@ -91,16 +128,17 @@ impl Board {
         downloader: &mut Downloader,
         named: CompleteDealing,
     ) -> bool {
-        if self.items.find_complete(&named).is_some() {
+        if self.is_obtained(&named) {
             return false;
         }
         if self.items.is_name_invalid(&named) {
             return true;
         }
         self.selected.push(named);
-        list_requests(&named)
+        list_requests(&named, self.is_presumed(&named))
             .map(|(dealer, request)| self.require_from_dealer(context, downloader, dealer, request))
-            != [Progress::Pending; 2]
+            .max()
+            > Some(Progress::Pending)
     }
 
     /// R2: verifies the proofs of `names` that this validator has skipped, and then those of the possible replacements.
@@ -142,7 +180,8 @@ impl Board {
         self.accused_dealings.extend(accused.clone().map(|(_, hash)| hash));
         // Each proposer of the same items is asked for other ones first.
         let (lower, higher) = names.split_at(usize::from(proposer.unwrap_or(0)) % names.len().max(1));
-        let requests = higher.iter().chain(lower).flat_map(list_requests);
+        let requests =
+            higher.iter().chain(lower).flat_map(|named| list_requests(named, self.is_skipped(named)));
         let requests = requests.chain(accused.map(|(dealer, hash)| (dealer, Request::Dealing(hash))));
         self.require_named_items(context, downloader, requests, proposer);
         self.find_evidence(names, complaints).map_or(Preparation::Waiting, Preparation::Ready)
@@ -152,9 +191,26 @@ impl Board {
     pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
         self.required.extend(self.selected.drain(..).map(|named| (named, Proofs::Assigned)));
         self.verifier.verify_items(context, downloader, &self.items, &self.required);
+        if let Some(parts) = &mut self.parts {
+            parts.finish_pass(context, &self.items);
+        }
         let hashes =
             self.required.drain(..).flat_map(|(named, _)| [named.dealing_hash, named.completion_hash]);
         self.items.evict_unused(hashes.chain(self.accused_dealings.drain(..)));
+    }
+
+    /// Returns whether an endorsement of `named` needs no completion.
+    fn is_skipped(&self, named: &CompleteDealing) -> bool {
+        self.parts
+            .as_ref()
+            .is_some_and(|parts| parts.is_skipped(self.items.get_parameters().find_part(named.dealer)))
+    }
+
+    /// Returns whether the own selection needs none either. One that came with its announcement costs no download.
+    fn is_presumed(&self, named: &CompleteDealing) -> bool {
+        self.is_skipped(named)
+            && self.parts.as_ref().is_some_and(|parts| !parts.requires_all)
+            && self.items.get_status(&Request::Completion(named.completion_hash)) == ItemStatus::Missing
     }
 
     /// Charges each item to its dealer if that has announced it and serves it, and otherwise to `proposer`, for whom at
@@ -215,8 +271,13 @@ impl Board {
             Some((self.items.find_dealing(&Bytes(complaint.dealing_hash))?.clone(), complaint.clone()))
         };
         Some(Evidence {
+            dealings: names
+                .iter()
+                .map(|named| self.items.find_dealing(&named.dealing_hash).cloned())
+                .collect::<Option<_>>()?,
             complete: names
                 .iter()
+                .filter(|named| !self.is_skipped(named))
                 .map(|named| self.items.find_complete(named).cloned())
                 .collect::<Option<_>>()?,
             accused: complaints.iter().map(attach_dealing).collect::<Option<_>>()?,

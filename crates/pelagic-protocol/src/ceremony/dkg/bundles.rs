@@ -5,11 +5,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_dkg::{Format, compute_bundle_size};
 use pelagic_safety::finality::Epoch;
 use pelagic_safety::{Retention, Signer, count_copies};
 use pelagic_types::bundle_file::{BundleFile, format_copy_name, is_common_name};
 use pelagic_types::bytes::Hash;
-use pelagic_types::endorsement_file::EndorsementFile;
+use pelagic_types::endorsement_file::{EndorsementFile, EndorsementIndex};
 use pelagic_types::identifiers::LogPosition;
 use pelagic_types::object::{BUNDLE_PREFIX, EncodedObject, ObjectId};
 use pelagic_types::sharing::Sharing;
@@ -28,6 +29,8 @@ const MAX_DOWNLOAD_COUNT: usize = 2;
 const ROTATION_INTERVAL: Duration = Duration::from_secs(15);
 /// How long a sweep waits for the end of recovery, which may itself need the share of an absent receiver.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The scrub covers this many bytes of bundles per second at most, on average.
+const MAX_SCRUB_RATE: u32 = 500_000;
 
 /// A bundle of the sharing `root` that has no intact copy here.
 struct MissingBundle {
@@ -72,6 +75,17 @@ pub(super) struct Bundles {
     files: Vec<EndorsementFile>,
     missing: Vec<MissingBundle>,
     rotate_at: Duration,
+}
+
+/// Returns the time between two scrubs of the bundles of `live`, which bypass the page cache.
+fn compute_scrub_interval(live: &[SharingWithOpen]) -> Duration {
+    let transcripts = live.iter().filter_map(|sharing| sharing.get_sharing().get_transcript());
+    let sizes = transcripts.map(|transcript| {
+        let bundle_size =
+            compute_bundle_size(Format::V2, transcript.dealings.len() / transcript.bundle_digests.len());
+        ObjectId::iterate_bundles(transcript).count() * bundle_size
+    });
+    SCRUB_INTERVAL.max(Duration::from_secs(sizes.sum::<usize>() as u64) / MAX_SCRUB_RATE)
 }
 
 impl MissingBundle {
@@ -159,7 +173,7 @@ impl Bundles {
             || scope.is_deletion_allowed
             || previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);
         if is_verification_due {
-            self.verify_at = context.now + SCRUB_INTERVAL;
+            self.verify_at = context.now + compute_scrub_interval(live);
         }
         self.endorsed_roots.retain(|root| scope.live_roots.contains(root));
         self.endorsed_roots.extend(self.files.iter().map(|file| file.root));
@@ -229,10 +243,16 @@ fn sweep_bundles(
     let (mut obsolete_names, mut missing) =
         (BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?), Vec::new());
     for (root, sharing) in live {
-        let files: Vec<_> = files.iter().copied().filter(|file| file.root == *root).collect();
+        let files: Vec<_> = files.iter().filter(|file| file.root == *root).collect();
         let is_holder = !files.is_empty() || held_roots.contains(root);
+        let indices = files
+            .iter()
+            .filter_map(|file| file.read_index(store).transpose())
+            .collect::<io::Result<Vec<_>>>()?;
         for (receiver, id) in sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles) {
-            if is_holder && !restore_copies(store, id, &files, copy_count)? {
+            // K12: an intact index shows which parts this validator has skipped.
+            let is_skipped = !indices.is_empty() && !indices.iter().any(|index| index.contains_object(&id));
+            if is_holder && !is_skipped && !restore_copies(store, id, &indices, copy_count)? {
                 missing.push(MissingBundle { root: *root, receiver, id });
             }
             let name = id.get_blob_name();
@@ -254,7 +274,7 @@ fn sweep_bundles(
 fn restore_copies(
     store: &dyn Store,
     id: ObjectId,
-    files: &[EndorsementFile],
+    files: &[EndorsementIndex],
     copy_count: usize,
 ) -> io::Result<bool> {
     let mut missing_count = copy_count;

@@ -178,10 +178,10 @@ impl Dealer {
         let Phase::Completing(dealing) = &self.phase else { return };
         match result {
             Ok(completion) => {
-                let absent_count =
-                    self.parameters.list_unacknowledged(&completion.get_completion().bitmap).len();
+                let own = completion.find_completion().expect("the own completion stays in memory");
+                let absent_count = self.parameters.list_unacknowledged(&own.bitmap).len();
                 context.report_event(Event::CeremonyStep(CeremonyStep::Completed { absent_count }));
-                self.phase = Phase::Complete(Box::new(self.describe_completion(completion.get_completion())));
+                self.phase = Phase::Complete(Box::new(self.describe_completion(own)));
                 items.set_completion(completion.get_name().completion_hash, Some(completion));
                 self.announce_progress(context, items, absent, Duration::ZERO);
             }
@@ -235,7 +235,7 @@ impl Dealer {
                 key.complete_dealing(parameters, dealing, late_receivers, sum.bitmap, sum.signature, rng)
             });
             if let Some(checked) = &completion {
-                store.write_blob(COMPLETION_BLOB_NAME, &checked.get_completion().encode())?;
+                store.write_blob(COMPLETION_BLOB_NAME, &checked.load_completion(store)?.encode())?;
             }
             Ok(SessionResult::Completed(completion.ok_or(invalid_senders)))
         });

@@ -130,7 +130,7 @@ impl ItemStore {
         match request {
             Request::Dealing(hash) => Some(self.find_dealing(hash)?.encode()),
             Request::Completion(hash) => {
-                Some(self.completions.get(hash)?.get_valid()?.get_completion().encode())
+                Some(self.completions.get(hash)?.get_valid()?.find_completion()?.encode())
             }
             Request::CompletionList { ceremony, .. } if *ceremony == self.parameters.get_id() => {
                 Some(encode_value(&self.first_completions))

@@ -1,4 +1,4 @@
-//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol/ceremonies.md` has the rules K1 to K11.
+//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol/ceremonies.md` has the rules K1 to K12.
 //!
 //! ```text
 //! register -> Open -> deal -> acknowledge or complain -> complete -> Activate -> derive the share
@@ -11,6 +11,7 @@ mod aggregation;
 mod board;
 mod bundles;
 mod complaints;
+mod composer;
 mod confirmations;
 mod dealer;
 mod drafts;
@@ -19,6 +20,7 @@ mod jobs;
 mod key_holders;
 mod overdue;
 mod participation;
+mod parts;
 mod receiver;
 mod registry;
 mod selection;
@@ -165,7 +167,7 @@ impl Ceremonies {
         }
     }
 
-    /// Takes in a solicited dealing, completion, completion list, aggregate or draft.
+    /// Takes in a solicited dealing, completion, completion list, part, aggregate or draft.
     pub fn handle_response(
         &mut self,
         context: &Context,
@@ -181,7 +183,7 @@ impl Ceremonies {
         }
     }
 
-    /// Returns the payload for `request` if it names a dealing, completion, completion list, aggregate or draft that is held.
+    /// Returns the payload for `request` if it names a dealing, completion, completion list, part, aggregate or draft that is held.
     pub fn encode_item(&mut self, request: &Request) -> Option<Vec<u8>> {
         match request {
             Request::Draft(hash) => self.candidates.encode_draft(hash),

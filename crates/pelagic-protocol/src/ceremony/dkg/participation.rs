@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_safety::Signer;
-use pelagic_types::completion::CeremonyParameters;
+use pelagic_types::completion::{COMPLETION_PREFIX, CeremonyParameters};
 use pelagic_types::entry::OpenHeader;
 use pelagic_types::identifiers::{CeremonyId, PeerId};
 use pelagic_types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE};
@@ -40,6 +40,8 @@ enum Stage {
 pub(super) struct Participation {
     retain_transcripts: bool,
     stage: Stage,
+    /// Whether the completions that the last session or process may have moved to the store are deleted.
+    is_store_clean: bool,
     /// The last Open that was due, and since when.
     due_open: Option<(OpenHeader, Timestamp)>,
     /// What each peer has sent for its newest ceremony, until that has a session.
@@ -138,6 +140,7 @@ impl Participation {
     pub fn advance_stage(&mut self, context: &mut Context, log: &ControlLog, objects: &mut Objects) {
         let running = log.get_running();
         let is_running = |ceremony| running.is_some_and(|running| running.open.header.ceremony == ceremony);
+        let had_session = self.get_session().is_some();
         self.stage = match (std::mem::take(&mut self.stage), running) {
             (Stage::Preparing(ceremony), _) if is_running(ceremony) => Stage::Preparing(ceremony),
             (Stage::Running(session), _) if is_running(session.get_id()) => Stage::Running(session),
@@ -153,6 +156,16 @@ impl Participation {
             (Stage::Preparing(_), None) => Stage::Idle,
             (stage, None) => stage,
         };
+        self.is_store_clean &= !had_session;
+        // The job follows those of the last session, and precedes those of the next.
+        if context.get_certifying_committee().get_size() >= context.config.min_divided_committee_size
+            && self.get_session().is_none()
+            && !std::mem::replace(&mut self.is_store_clean, true)
+        {
+            context.spawn_job(JobQueue::Arithmetic, |store| {
+                store.list_blobs(COMPLETION_PREFIX)?.iter().try_for_each(|name| store.delete_blob(name))
+            });
+        }
     }
 
     /// Starts the session's downloads and jobs that are due.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use pelagic_types::entry::CompleteDealing;
 
 use super::board::Board;
-use super::item_store::ItemStore;
 use crate::context::Context;
 use crate::sync::Downloader;
 use crate::timer::Timer;
@@ -28,11 +27,11 @@ pub(super) struct DealerSelection {
 }
 
 /// Returns the first `q` complete dealings of the dealers for which `is_qualified` holds.
-fn find_quorum(items: &ItemStore, is_qualified: impl Fn(u16) -> bool) -> Option<Vec<CompleteDealing>> {
+fn find_quorum(board: &Board, is_qualified: impl Fn(u16) -> bool) -> Option<Vec<CompleteDealing>> {
+    let items = &board.items;
     let dealers = &items.get_parameters().dealers;
     let announced = (0..dealers.get_size()).filter_map(|dealer| items.find_announced_name(dealer));
-    let complete =
-        announced.filter(|named| is_qualified(named.dealer) && items.find_complete(named).is_some());
+    let complete = announced.filter(|named| is_qualified(named.dealer) && board.is_obtained(named));
     Some(Vec::from_iter(complete.take(dealers.get_quorum())))
         .filter(|names| names.len() == dealers.get_quorum())
 }
@@ -41,10 +40,10 @@ impl DealerSelection {
     /// Returns the dealings of this validator's draft, once the wait has ended and it has them.
     pub fn find_dealings(
         &self,
-        items: &ItemStore,
+        board: &Board,
         is_qualified: impl Fn(u16) -> bool,
     ) -> Option<Vec<CompleteDealing>> {
-        if self.order.is_empty() { None } else { find_quorum(items, is_qualified) }
+        if self.order.is_empty() { None } else { find_quorum(board, is_qualified) }
     }
 
     /// Returns how many dealers may still be chosen, once the wait has ended.
@@ -87,7 +86,7 @@ impl DealerSelection {
                 self.order.push(named.dealer);
             }
         }
-        if find_quorum(&board.items, is_qualified).is_some() {
+        if find_quorum(board, is_qualified).is_some() {
             return true;
         }
         for (index, &dealer) in self.order.iter().enumerate() {
@@ -136,7 +135,7 @@ mod tests {
         assert!(ceremony.run_passes(|context, downloader, board| {
             selection.poll_dealings(context, downloader, board, is_qualified)
         }));
-        let chosen = selection.find_dealings(&ceremony.board.items, is_qualified).unwrap();
+        let chosen = selection.find_dealings(&ceremony.board, is_qualified).unwrap();
         let verified = all.iter().filter(|items| ceremony.board.items.find_complete(&items.name).is_some());
         [chosen.iter().map(|named| named.dealer).collect(), verified.map(|items| items.name.dealer).collect()]
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pelagic_dkg::Complaint;
 use pelagic_safety::{Exemption, Signer};
-use pelagic_types::bytes::Hash;
+use pelagic_types::bytes::{Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::entry::{CompleteDealing, Draft, ReceiverKey};
@@ -18,15 +18,17 @@ use pelagic_types::report::{DealingStatus, Phase};
 use super::aggregation::Aggregation;
 use super::board::{Board, Evidence};
 use super::complaints::Complaints;
+use super::composer::Composer;
 use super::confirmations::Confirmations;
 use super::dealer::Dealer;
 use super::drafts::ActivateDrafts;
 use super::item_store::Announcement;
 use super::jobs::SessionResult;
 use super::overdue::{MissingSenders, OverdueMessages};
+use super::parts::Parts;
 use super::receiver::Receiver;
 use super::selection::DealerSelection;
-use super::transcript::{write_aggregated_archive, write_archive};
+use super::transcript::write_archive;
 use super::window::Timestamp;
 use crate::ceremony::reconfiguration::Preparation;
 use crate::context::Context;
@@ -50,6 +52,7 @@ pub(super) struct Session {
     board: Board,
     selection: DealerSelection,
     confirmations: Confirmations,
+    composer: Composer,
     complaints: Complaints,
     dealer: Option<Dealer>,
     receiver: Option<Receiver>,
@@ -86,11 +89,14 @@ impl Session {
             || dealers
                 .find_member(own_keys)
                 .is_some_and(|index| index % dealers.get_size().div_ceil(context.config.archive_count) == 0);
+        let parts = (dealers.get_size() >= context.config.min_divided_committee_size)
+            .then(|| Parts::new(&parameters, exemption.clone(), retain_transcripts));
         Self {
             absent: unregistered.map(|(peer, _)| peer).collect(),
-            board: Board::new(parameters.clone(), exemption),
+            board: Board::new(parameters.clone(), exemption, parts),
             selection: DealerSelection::default(),
             confirmations: Confirmations::default(),
+            composer: Composer::default(),
             complaints: Complaints::new(parameters.clone()),
             dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
             receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
@@ -221,6 +227,11 @@ impl Session {
         if let (Request::Aggregate(root), Some(aggregation)) = (request, &mut self.aggregation) {
             return aggregation.handle_response(root, &payload);
         }
+        if let Request::BundlePart { ceremony, part } = request
+            && ceremony == self.get_id()
+        {
+            return self.composer.handle_response(&self.parameters, part, &payload);
+        }
         let Request::CompletionList { ceremony, member } = request else {
             return self.board.items.insert_payload(request, payload);
         };
@@ -236,9 +247,13 @@ impl Session {
         Ok(())
     }
 
-    pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
+    pub fn encode_item(&mut self, request: &Request) -> Option<Vec<u8>> {
         match request {
             Request::Aggregate(root) => self.aggregation.as_ref()?.encode_aggregate(root),
+            Request::BundlePart { ceremony, part } if *ceremony == self.get_id() => {
+                let selected = self.borrow_drafts().find_selected()?;
+                Some(encode_value(&self.board.find_part(&selected, (*part).into())?.describe_part()))
+            }
             _ => self.board.items.encode_item(request),
         }
     }
@@ -274,6 +289,13 @@ impl Session {
             (SessionResult::DealingsVerified(verdicts), ..) => self.board.handle_verified_dealings(verdicts),
             (SessionResult::CompletionsVerified(verdicts), ..) => {
                 self.board.handle_verified_completions(verdicts)
+            }
+            (SessionResult::PartsChecked(checked), ..) => {
+                self.board
+                    .parts
+                    .as_mut()
+                    .expect("a divided ceremony started the job")
+                    .handle_checked(checked);
             }
             (SessionResult::ComplaintsVerified { valid, false_accusers }, ..) => {
                 self.offenses.extend(valid.iter().filter_map(|complaint| {
@@ -322,12 +344,13 @@ impl Session {
     }
 
     pub fn borrow_drafts(&mut self) -> ActivateDrafts<'_> {
-        let Self { board, selection, confirmations, complaints, aggregate_draft, .. } = self;
+        let Self { board, selection, confirmations, composer, complaints, aggregate_draft, .. } = self;
         let aggregate_draft = aggregate_draft.as_ref();
         ActivateDrafts {
             board,
             selection,
             confirmations,
+            composer,
             complaints: complaints.get_valid(),
             aggregate_draft,
         }
@@ -357,16 +380,13 @@ impl Session {
             let Some(dealings) = names.iter().map(find_dealing).collect::<Option<Vec<_>>>() else {
                 return false;
             };
-            context.spawn_job(JobQueue::Arithmetic, move |store| {
-                write_aggregated_archive(store, ceremony, &dealings)
-            });
+            let evidence = Evidence { dealings, complete: Vec::new(), accused: Vec::new() };
+            context.spawn_job(JobQueue::Arithmetic, move |store| write_archive(store, ceremony, &evidence));
             return true;
         }
         let preparation = self.board.require_evidence(context, downloader, names, &complaints, None);
-        let Preparation::Ready(Evidence { complete, accused }) = preparation else { return false };
-        context.spawn_job(JobQueue::Arithmetic, move |store| {
-            write_archive(store, ceremony, &complete, &accused)
-        });
+        let Preparation::Ready(evidence) = preparation else { return false };
+        context.spawn_job(JobQueue::Arithmetic, move |store| write_archive(store, ceremony, &evidence));
         true
     }
 

@@ -8,7 +8,7 @@ use pelagic_dkg::ShareSources;
 use pelagic_safety::{SecretName, Signer};
 use pelagic_types::bytes::Hash;
 use pelagic_types::entry::compute_ceremony_hash;
-use pelagic_types::object::{Object, ObjectId};
+use pelagic_types::object::Object;
 use pelagic_types::report::CeremonyKind;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
@@ -86,7 +86,7 @@ impl Shares {
     }
 }
 
-/// Starts the job that derives the share of `receiver`. Returns `None` while its bundle is being fetched, or
+/// Starts the job that derives the share of `receiver`. Returns `None` while its bundles are being fetched, or
 /// while it needs a floor.
 fn derive_share(
     context: &mut Context,
@@ -103,22 +103,23 @@ fn derive_share(
     };
     let (root, sharing) = (source.get_root(), source.get_sharing().clone());
     let transcript = source.get_sharing().get_transcript()?;
-    let bundle = match ObjectId::iterate_bundles(transcript).find(|(other, _)| *other == receiver) {
-        Some((_, id)) => Some((id, objects.request_by_id(context, id, None)?)),
-        None => None,
-    };
+    let bundles = Vec::from_iter(
+        transcript.list_bundles(receiver).into_iter().map(|id| objects.request_by_id(context, id, None)),
+    );
+    let bundles: Vec<Object> = bundles.into_iter().collect::<Option<_>>()?;
     let header = source.get_open()?.header;
     let dealings: Vec<_> =
         transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
     let (ceremony_hash, acknowledged) =
         (compute_ceremony_hash(&transcript.open_hash), signer.list_acknowledged(sharing.ceremony));
     context.spawn_secret_job(JobQueue::Arithmetic, move |store| {
-        let (bundle, bundle_digest) = match &bundle {
-            Some((ObjectId::Bundle { digest, .. }, Object::Bundle(bundle))) => {
-                (&bundle.0[..], Some(digest.0))
-            }
-            _ => (&[][..], None),
-        };
+        let bundles = bundles.iter().filter_map(|object| match object {
+            Object::Bundle(bundle) => Some(&bundle.0[..]),
+            _ => None,
+        });
+        let (bundle, bundle_digest) = (sharing.get_transcript())
+            .and_then(|transcript| transcript.join_bundles(receiver, &Vec::from_iter(bundles)))
+            .expect("a loaded object matches its identifier");
         let sources = ShareSources {
             format: header.get_format(),
             ceremony_id: ceremony_hash.0,
@@ -126,7 +127,7 @@ fn derive_share(
             receiver,
             dealings: &dealings,
             acknowledged: &acknowledged,
-            bundle,
+            bundle: &bundle,
             bundle_digest,
             sharing: &sharing.public,
         };

@@ -49,7 +49,7 @@ impl TestCeremony {
         };
         let parameters =
             CeremonyParameters::new(fixture.genesis.hash, open, committee.clone(), committee, None).unwrap();
-        let board = Board::new(Arc::new(parameters), fixture.create_signer(0, &[]).create_exemption());
+        let board = Board::new(Arc::new(parameters), fixture.create_signer(0, &[]).create_exemption(), None);
         Self { secret: SecretScalar::generate(context.get_rng()), context, board, fixture }
     }
 

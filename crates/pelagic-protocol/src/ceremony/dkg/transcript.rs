@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use pelagic_dkg::{Complaint, Dealing};
-use pelagic_safety::CheckedCompletion;
 use pelagic_types::bytes::encode_value;
 use pelagic_types::completion::Completion;
 use pelagic_types::identifiers::CeremonyId;
 use pelagic_types::store::Store;
+
+use super::board::Evidence;
 
 const ARCHIVE_PREFIX: &str = "transcript-";
 const RETAINED_ARCHIVE_COUNT: usize = 4;
@@ -23,42 +24,19 @@ pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyId) -> io::Resul
         .transpose()
 }
 
-/// Writes the [`Archive`] of a sharing whose dealings are `complete`.
-pub(super) fn write_archive(
-    store: &dyn Store,
-    ceremony: CeremonyId,
-    complete: &[CheckedCompletion],
-    accused: &[(Arc<Dealing>, Complaint)],
-) -> io::Result<()> {
-    write_items(store, ceremony, &Vec::from_iter(complete.iter().map(CheckedCompletion::get_items)), accused)
-}
-
-/// Writes the [`Archive`] of an aggregate, in which each of the `dealings` has [`Completion::EMPTY`].
-pub(super) fn write_aggregated_archive(
-    store: &dyn Store,
-    ceremony: CeremonyId,
-    dealings: &[Arc<Dealing>],
-) -> io::Result<()> {
-    let completion = Completion::EMPTY;
-    write_items(
-        store,
-        ceremony,
-        &Vec::from_iter(dealings.iter().map(|dealing| (&**dealing, &completion))),
-        &[],
-    )
-}
-
-/// Writes an [`Archive`], with one encoded dealing in memory at a time, and deletes the oldest ones.
-fn write_items(
-    store: &dyn Store,
-    ceremony: CeremonyId,
-    complete: &[(&Dealing, &Completion)],
-    accused: &[(Arc<Dealing>, Complaint)],
-) -> io::Result<()> {
+/// Writes the [`Archive`] of `evidence`, with one encoded dealing in memory at a time, and deletes the oldest ones. A
+/// dealing of an aggregate or of a skipped part has [`Completion::EMPTY`], as does one whose stored completion is damaged.
+pub(super) fn write_archive(store: &dyn Store, ceremony: CeremonyId, evidence: &Evidence) -> io::Result<()> {
+    let Evidence { dealings, complete, accused } = evidence;
     let encode_length = |length: usize| [encode_value(&(length as u32))];
-    let mut parts = encode_length(complete.len())
+    let encode_dealing = |dealing: &Arc<Dealing>| {
+        let checked = complete.iter().find(|checked| checked.get_name().dealer == dealing.get_dealer());
+        let completion = checked.and_then(|checked| checked.load_completion(store).ok());
+        encode_value(&(dealing.encode(), completion.as_deref().unwrap_or(&Completion::EMPTY)))
+    };
+    let mut parts = encode_length(dealings.len())
         .into_iter()
-        .chain(complete.iter().map(|(dealing, completion)| encode_value(&(dealing.encode(), completion))))
+        .chain(dealings.iter().map(encode_dealing))
         .chain(encode_length(accused.len()))
         .chain(accused.iter().map(|(dealing, complaint)| encode_value(&(dealing.encode(), complaint))));
     store.write_blob_parts(&format!("{ARCHIVE_PREFIX}{ceremony}"), &mut parts)?;

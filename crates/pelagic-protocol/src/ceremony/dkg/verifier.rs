@@ -8,7 +8,7 @@ use pelagic_safety::{CheckedCompletion, Exemption};
 use pelagic_types::entry::CompleteDealing;
 
 use super::item_store::ItemStore;
-use super::jobs::{SessionResult, spawn_session_job};
+use super::jobs::{SessionResult, spawn_session_job, spawn_session_job_with_store};
 use crate::context::Context;
 use crate::sync::Downloader;
 use crate::timer::Timer;
@@ -26,15 +26,18 @@ pub(super) enum Proofs {
 }
 
 pub(super) struct Verifier {
-    exemption: Exemption,
+    /// `None` in a divided ceremony, where a validator verifies every completion that it needs.
+    exemption: Option<Exemption>,
+    /// The bytes of such a ceremony's completions so far. Those beyond `max_completion_memory` move to the store.
+    completion_size: usize,
     /// Since when an unverified dealing has waited.
     batch_started_at: Option<Duration>,
     is_busy: bool,
 }
 
 impl Verifier {
-    pub fn new(exemption: Exemption) -> Self {
-        Self { exemption, batch_started_at: None, is_busy: false }
+    pub fn new(exemption: Option<Exemption>) -> Self {
+        Self { exemption, completion_size: 0, batch_started_at: None, is_busy: false }
     }
 
     /// Must be called for the result of each job.
@@ -96,7 +99,7 @@ impl Verifier {
             };
             if let Some(completion) = items
                 .find_unverified_completion(&named.completion_hash)
-                .or(skipped.map(CheckedCompletion::get_completion))
+                .or(skipped.and_then(CheckedCompletion::find_completion))
                 && let Some(dealing) = items.find_dealing(&completion.dealing_hash)
             {
                 waiting.entry(named.completion_hash).or_insert((order, dealing, completion, *proofs));
@@ -114,13 +117,20 @@ impl Verifier {
             .map(|(_, dealing, completion, proofs)| (dealing.clone(), completion.clone(), proofs));
         let (batch, exemption) = (batch.collect::<Vec<_>>(), self.exemption.clone());
         self.is_busy = true;
-        spawn_session_job(context, items.get_parameters(), move |parameters, rng| {
+        self.completion_size +=
+            batch.iter().map(|(_, completion, _)| completion.encryption.len()).sum::<usize>();
+        let exceeds_memory =
+            exemption.is_none() && self.completion_size > context.config.max_completion_memory;
+        spawn_session_job_with_store(context, items.get_parameters(), move |parameters, store, rng| {
             let hashes: Vec<_> = batch.iter().map(|(_, completion, _)| completion.get_hash()).collect();
             let items = batch.into_iter().map(|(dealing, completion, proofs)| {
-                (dealing, completion, (proofs == Proofs::Assigned).then_some(&exemption))
+                (dealing, completion, exemption.as_ref().filter(|_| proofs == Proofs::Assigned))
             });
-            let verdicts = CheckedCompletion::check_completions(parameters, items, rng);
-            SessionResult::CompletionsVerified(hashes.into_iter().zip(verdicts).collect())
+            let mut verdicts = CheckedCompletion::check_completions(parameters, items, rng);
+            if exceeds_memory {
+                verdicts.iter_mut().flatten().try_for_each(|checked| checked.move_to_store(store))?;
+            }
+            Ok(SessionResult::CompletionsVerified(hashes.into_iter().zip(verdicts).collect()))
         });
         size
     }

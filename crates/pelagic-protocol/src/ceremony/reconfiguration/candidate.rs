@@ -77,6 +77,7 @@ impl CandidateProposer {
     pub fn advance_turn(
         &mut self,
         context: &mut Context,
+        downloader: &mut Downloader,
         endorser: &mut Endorser,
         source: &mut impl DraftSource,
     ) {
@@ -94,8 +95,10 @@ impl CandidateProposer {
                 if endorser
                     .get_ready_time()
                     .is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
-                    && let Some(draft) =
-                        endorser.find_endorsed_activation().cloned().or_else(|| source.build_draft())
+                    && let Some(draft) = endorser.find_endorsed_activation().cloned().or_else(|| {
+                        source.prepare_draft(context, downloader);
+                        source.build_draft()
+                    })
                 {
                     self.propose_draft(context, endorser, draft.clone());
                     self.state = State::Unverified { draft, proposed_at: context.now };

@@ -22,7 +22,7 @@ use crate::job::JobQueue;
 use crate::sync::Downloader;
 
 /// No valid draft has more bytes per member.
-const MAX_DRAFT_SIZE_PER_MEMBER: usize = 256;
+const MAX_DRAFT_SIZE_PER_MEMBER: usize = 512;
 
 /// What the next entry should be.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -202,7 +202,7 @@ impl Candidates {
         }
         endorser.advance_drafts(context, downloader, source);
         endorser.answer_candidates(context, signer, log.get_epochs());
-        proposer.advance_turn(context, endorser, source);
+        proposer.advance_turn(context, downloader, endorser, source);
         proposer.replace_draft(context, downloader, endorser, source);
         proposer.collect_endorsements(context, endorser, &current.committee);
     }

@@ -20,10 +20,13 @@ pub(crate) enum Preparation<T = Check> {
 
 /// Builds and checks the drafts of one Open header, or those of the running ceremony's Activate.
 pub(crate) trait DraftSource {
-    /// Gathers what a draft needs. Returns whether [`Self::build_draft`] would succeed.
+    /// Gathers what every member needs for a draft. Returns whether it has that.
     fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool;
 
-    /// Returns a draft that is valid, unless a proof that this validator has skipped is invalid.
+    /// Gathers what only a proposer needs for [`Self::build_draft`].
+    fn prepare_draft(&mut self, _: &mut Context, _: &mut Downloader) {}
+
+    /// Returns a draft that is valid, unless a proof or part that this validator has skipped is invalid.
     fn build_draft(&self) -> Option<Draft>;
 
     /// Verifies and keeps all that the own `draft` names. It is ready once every correct endorser would accept `draft`.

@@ -22,7 +22,7 @@ pub(super) struct Rank {
 }
 
 /// Returns `D`, the time that a draft has to get its quorum before the next ones are checked.
-pub(super) fn compute_endorsement_delay(context: &Context) -> Duration {
+pub(crate) fn compute_endorsement_delay(context: &Context) -> Duration {
     context.config.endorsement_delay.min(context.get_phase_window())
 }
 

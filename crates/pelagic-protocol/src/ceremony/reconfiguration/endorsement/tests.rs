@@ -45,7 +45,7 @@ impl DraftSource for Source {
 
 fn create_draft(dealer: u16) -> Draft {
     let dealings = vec![CompleteDealing { dealer, dealing_hash: Hash::ZERO, completion_hash: Hash::ZERO }];
-    Draft::Activate { dealings, complaints: Vec::new() }
+    Draft::Activate { dealings, complaints: Vec::new(), part_digests: Vec::new() }
 }
 
 /// An endorser of ten members, whose tiers start every 700 ms. `D` is 1 s.
@@ -154,7 +154,12 @@ fn proposer_announces_a_second_draft_only_after_verifying_it() {
     endorser.record_readiness(Duration::ZERO);
     let mut count_drafts = |(now_ms, own_number)| {
         context.now = Duration::from_millis(now_ms);
-        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+        proposer.advance_turn(
+            &mut context,
+            &mut Downloader::default(),
+            &mut endorser,
+            &mut Source { own_number },
+        );
         endorser.drafts.len()
     };
     let steps =
@@ -173,6 +178,7 @@ fn later_proposer_repeats_the_endorsed_draft() {
     let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
     CandidateProposer::new(endorser.position, kind, rank).advance_turn(
         &mut context,
+        &mut Downloader::default(),
         &mut endorser,
         &mut Source { own_number: OWN },
     );
@@ -192,7 +198,12 @@ fn withheld_activation_postpones_the_turn_by_two_delays() {
     let mut proposer = CandidateProposer::new(endorser.position, kind, Rank::from_ranking(&context, 1));
     let turn_s = (0..20).find(|now_s| {
         context.now = Duration::from_secs(*now_s);
-        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number: OWN });
+        proposer.advance_turn(
+            &mut context,
+            &mut Downloader::default(),
+            &mut endorser,
+            &mut Source { own_number: OWN },
+        );
         endorser.accounts.len() == 2
     });
     assert_eq!(turn_s, Some(3));
@@ -214,7 +225,7 @@ fn slow_check_postpones_the_turn() {
             let checked = CheckedEntry::new_unchecked(hash, &fixture.create_epochs());
             endorser.handle_verdict(context.now, hash, Some(checked));
         }
-        proposer.advance_turn(&mut context, &mut endorser, source);
+        proposer.advance_turn(&mut context, &mut Downloader::default(), &mut endorser, source);
         endorser.accounts.len() == 2
     });
     assert_eq!(turn_s, Some(8));
@@ -229,7 +240,12 @@ fn endorsers_get_every_fourth_announcement_of_each_draft() {
     let counts = [(0, POISONED), (1, POISONED), (2, 1), (3, 1), (4, 1), (5, 1), (6, 1), (7, 1)].map(
         |(now_s, own_number)| {
             context.now = Duration::from_secs(now_s);
-            proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+            proposer.advance_turn(
+                &mut context,
+                &mut Downloader::default(),
+                &mut endorser,
+                &mut Source { own_number },
+            );
             proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
             (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
             take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
@@ -249,7 +265,12 @@ fn proposer_backs_off_by_the_number_of_better_proposers() {
     let is_announced = |interval_count: &u32| {
         context.now = Duration::from_secs(60) + context.get_repeat_interval() * *interval_count;
         if *interval_count == 0 {
-            proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number: OWN });
+            proposer.advance_turn(
+                &mut context,
+                &mut Downloader::default(),
+                &mut endorser,
+                &mut Source { own_number: OWN },
+            );
         }
         proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
         !take_messages(&mut context).is_empty()

@@ -1,0 +1,45 @@
+# Dividing a ceremony's completions
+
+## Problem
+
+With a third absent, every member downloaded every encryption: 47 MB at 400 members, and 300 MB at 1,000, of which it kept 266 in memory. It verified only half, and needed the others to
+derive and keep the bundles. On 24 hosts, a handoff of 400 with a lead of 70 s ran every host's tunnel at 80 to 95%.
+
+## Options
+
+| option | MB at 1,000, computed | verdict |
+| --- | --- | --- |
+| `f + 1` verifiers per proof, with erasure-coded bundles | 168 | Not built. It needs a commitment in each completion, a Merkle path per record, and a decoder in both recovery and restoration. With `q - f - n / 10` fragments it tolerates no more losses than the next row. |
+| **`f + 2` members that stay keep each of eight parts** | **mean 168 to 185; at most 201** | Built, as [K12](../../docs/protocol/ceremonies.md#k12-divide). |
+| Parts by receiver, each with its own proof | 173 with two parts | Each further part adds 17 kB per completion, and two are too coarse once leavers count. |
+| One joint proof for the sum of all ciphertexts | about 35 | The rejection sampling of 667 provers never succeeds together, and wider masks make chunks undecryptable. |
+| Fewer dealers for each absent receiver | any | Fewer than `q` would learn that share, and so lower the threshold. |
+| Chunks of 32 bits | 192 | An oversized chunk could no longer be found. |
+
+**Why no erasure code is needed.** [The first estimate](aggregated-check.md#not-built) added `n / 10` holders for churn, and feared two copies instead of 233. But the Open names the leavers, so they simply skip. And a
+bundle matters only while `q` shares can still exist. If `f + 1` receivers have lost their disks, the key is lost with or without it. So `f + 1` holders that stay suffice, and one more covers a corrupt file.
+The holders follow from the Open's hash, so against members that were corrupted earlier, about two thirds of them are correct.
+
+**What is lost.** With `f` dishonest holders that answer probes, a returning member must find one of two correct ones among all peers, which can take minutes. An archive without `retain_transcripts` has only its parts.
+
+## The digests
+
+A transcript commits to each bundle, so someone must know the digests of all parts.
+
+| source | verdict |
+| --- | --- |
+| The first proposers download everything | The ceremony takes as long as before, and meanwhile every other member's turn comes. |
+| A hash per record in each announcement | 7 MB more, and a new format of completion and bundle. |
+| A holder confirms the proposer's dealers | With more than `q` completions, members select different ones. |
+| **A holder sends its own dealers and digests, and the proposer fills up** | One false answer costs the proposer the other parts, which is what it downloaded before. |
+
+A first sketch concatenated the parts' digests. Two drafts that split one list differently would then yield one entry, and a false digest on the boundary would have no verifier. So the transcript encodes each part.
+
+## Memory
+
+Five parts still have 166 MB, beside 50 MB of dealings. Completions beyond 64 MiB go to blobs, and are read twice, one part at a time. Without parts, each pass over the receivers would have read all of them.
+
+The model was written after the code, from the argument above, and found nothing.
+
+## Results
+
