@@ -64,3 +64,6 @@ Probes are too few to measure a loss of a few percent within a second. The laten
 
 - 60 ms above the baseline only spends the lead's margin, and never goes below what the deadline needs.
 - A lag of 1 s, at which P6 is at risk, halves the rate every 500 ms. A network that always lags does not count, or its ceremonies would run at the minimum.
+
+At first every such lag also held the rate at 0.7 of its earlier value. In one run of `short-rounds-handoff` on 24 hosts, P6 then held, at 431 / 1,156 / 1,573 ms. But two hosts that lost a third of their time caused a lag every
+10 s, the rate stayed at 0.4 to 0.5 MB/s instead of 0.9, and the epoch carried over. Now only a lag of 1.5 s holds it.
