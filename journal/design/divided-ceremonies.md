@@ -40,6 +40,3 @@ A first sketch concatenated the parts' digests. Two drafts that split one list d
 Five parts still have 166 MB, beside 50 MB of dealings. Completions beyond 64 MiB go to blobs, and are read twice, one part at a time. Without parts, each pass over the receivers would have read all of them.
 
 The model was written after the code, from the argument above, and found nothing.
-
-## Results
-
