@@ -314,7 +314,7 @@ impl Transport {
 
     /// Sets the address under which this validator is listed (T5).
     pub fn set_own_address(&mut self, address: String) {
-        let is_connected = self.monitor.count_connected_peers(&[]).0 > 0;
+        let is_connected = !self.monitor.list_connected_peers().is_empty();
         if is_connected && self.monitor.get_own_address().get_address().is_none() {
             self.held_messages = Some(Vec::new());
         }

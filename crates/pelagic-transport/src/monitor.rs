@@ -103,7 +103,7 @@ impl PeerMonitor {
                         is_connected: peer.get_connection().is_some()
                             || peer.get_suspended().is_some() && responsive_peers.contains(id),
                         uses_datagrams: datagram_peers.contains(id),
-                        announcement: peer.announcement.clone(),
+                        announcement: peer.announcement.as_deref().cloned(),
                     })
                 });
                 reports.collect()
@@ -112,21 +112,36 @@ impl PeerMonitor {
         task.await.unwrap_or_default()
     }
 
-    /// Returns the last announcement of each seed that has answered.
-    pub fn list_seed_announcements(&self) -> Vec<Announcement> {
-        self.background.context.seed_announcements.lock().values().cloned().collect()
+    /// Returns the last announcement of each admitted peer. Unlike [`Self::list_peers`], it allocates nothing per peer.
+    pub async fn list_announcements(&self) -> Vec<(PeerId, Arc<Announcement>)> {
+        let router = self.router.clone();
+        let task = self.router.context.handshake_runtime.spawn(async move {
+            router.access_table(|table| {
+                table
+                    .iterate_peers()
+                    .filter_map(|(id, peer)| Some((*id, peer.announcement.clone()?)))
+                    .collect()
+            })
+        });
+        task.await.unwrap_or_default()
     }
 
-    /// Returns how many admitted peers have a stream on either lane or a session that answers probes, and how many of `members` do.
-    pub fn count_connected_peers(&self, members: &[PeerId]) -> (usize, usize) {
-        let sets = [
-            &self.router.context.stream_peers,
-            &self.background.context.stream_peers,
-            &self.responsive_peers,
-        ];
-        let mut peers = HashSet::default();
-        sets.iter().for_each(|set| peers.extend(set.list_peers().iter().copied()));
-        (peers.len(), members.iter().filter(|peer| peers.contains(*peer)).count())
+    /// Returns the last announcement of each seed that has answered.
+    pub fn list_seed_announcements(&self) -> Vec<Arc<Announcement>> {
+        self.background.context.seed_announcements.lock().values().cloned().map(Arc::new).collect()
+    }
+
+    /// Returns the admitted peers that have a stream on either lane, or a session that answers probes.
+    pub fn list_connected_peers(&self) -> Arc<HashSet<PeerId>> {
+        let mut peers = self.list_responsive_peers();
+        for router in [&self.router, &self.background] {
+            for peer in router.context.stream_peers.list_peers().iter() {
+                if !peers.contains(peer) {
+                    Arc::make_mut(&mut peers).insert(*peer);
+                }
+            }
+        }
+        peers
     }
 
     /// Returns the peers that have a Certification connection, and have left no probe unanswered.

@@ -80,7 +80,7 @@ struct ConnectionEntry<C> {
 
 pub(crate) struct Peer<C> {
     /// From the last completed handshake.
-    pub(super) announcement: Option<Announcement>,
+    pub(super) announcement: Option<Arc<Announcement>>,
     pub(super) queue: MessageQueue,
     pub(super) rate_limiter: RateLimiter,
     pub(super) last_received: Instant,

@@ -121,8 +121,9 @@ impl MemberProber {
     /// Compares this node's announcement with those of `members`, and with those of the seeds.
     pub(super) async fn count_announcements(&self, members: &[PeerId]) -> [AnnouncementCounts; 2] {
         let members: HashSet<&PeerId> = members.iter().collect();
-        let peers = self.monitor.list_peers().await.into_iter().filter(|peer| members.contains(&peer.id));
-        [peers.filter_map(|peer| peer.announcement).collect(), self.monitor.list_seed_announcements()]
+        let peers =
+            self.monitor.list_announcements().await.into_iter().filter(|(id, _)| members.contains(id));
+        [peers.map(|(_, announcement)| announcement).collect(), self.monitor.list_seed_announcements()]
             .map(|announcements| count_announcements(&self.credentials, announcements))
     }
 
@@ -130,6 +131,7 @@ impl MemberProber {
     pub(crate) async fn describe_members(&self) -> Result<Members, Stopped> {
         let peers: HashMap<_, _> =
             self.monitor.list_peers().await.into_iter().map(|peer| (peer.id, peer)).collect();
+        let connected_peers = self.monitor.list_connected_peers();
         let describe_member = |mut report: MemberReport| {
             if report.transport_key == self.credentials.get_peer_id() {
                 let version = Some(self.credentials.version.software.clone());
@@ -140,8 +142,7 @@ impl MemberProber {
             let path = peer
                 .filter(|peer| peer.is_connected)
                 .map(|peer| if peer.uses_datagrams { "udp" } else { "tcp" });
-            report.reachable &=
-                path.is_some() || self.monitor.count_connected_peers(&[report.transport_key]).1 == 1;
+            report.reachable &= path.is_some() || connected_peers.contains(&report.transport_key);
             let announcement = peer.and_then(|peer| peer.announcement.as_ref());
             Member {
                 report,

@@ -73,7 +73,8 @@ pub(crate) async fn check_announcements(
     loop {
         sleep(delay).await;
         delay = MAX_CHECK_DELAY.min(delay * 2);
-        let announcements = monitor.list_peers().await.into_iter().filter_map(|peer| peer.announcement);
+        let announcements =
+            monitor.list_announcements().await.into_iter().map(|(_, announcement)| announcement);
         let counts = count_announcements(&credentials, announcements);
         metrics.peers_with_other_wire_version.set(counts.other_version_count as i64);
         metrics.peers_prepared_for_upgrade.set(counts.prepared_count as i64);
@@ -93,7 +94,7 @@ pub(crate) struct AnnouncementCounts {
 /// Compares this node's announcement with each of `announcements`.
 pub(crate) fn count_announcements(
     credentials: &Credentials,
-    announcements: impl IntoIterator<Item = Announcement>,
+    announcements: impl IntoIterator<Item = Arc<Announcement>>,
 ) -> AnnouncementCounts {
     let own_key_hash = credentials.chain.compute_group_key_hash();
     let upgrade_height = *credentials.upgrade_height.lock();

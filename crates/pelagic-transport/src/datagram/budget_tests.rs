@@ -205,6 +205,19 @@ fn paths_that_drop_only_datagrams_get_their_streams_beside_a_paused_third() {
 }
 
 #[test]
+fn peer_that_every_other_reports_in_turn_gets_one_probe() {
+    let mut star = Star::connect();
+    let steady_count = star.count_datagrams(create_seconds(20));
+    for reporter in 1..=400 {
+        let report = StreamEvent::Control(Control::Suspect { peer: create_peer(0) });
+        star.endpoint.handle_stream_event(star.now, create_peer(reporter), report);
+        star.advance_step();
+    }
+    // The sweep's count depends on its phase.
+    assert!(star.datagram_count <= steady_count + 3, "{} against {steady_count}", star.datagram_count);
+}
+
+#[test]
 fn stall_opens_few_idle_streams_and_only_for_agreement() {
     let outcome = Delivery { uses_datagram: true, ..Delivery::classify_message(&[]) };
     for (is_congested, expected_count) in [(true, 17), (false, 33)] {

@@ -42,6 +42,8 @@ pub(super) struct Link {
     pub(super) swept_at: Option<Instant>,
     /// Whether another peer has reported this one as silent since its last answer.
     pub(super) is_suspected: bool,
+    /// When this validator last sent or heeded such a report.
+    pub(super) reported_at: Option<Instant>,
     /// Whether messages for it were dropped since the protocol last learned of a connection.
     pub(super) has_lost_messages: bool,
     /// From when this peer's next report of a silent one is heeded.
@@ -61,6 +63,7 @@ impl Link {
             path,
             swept_at: None,
             is_suspected: false,
+            reported_at: None,
             has_lost_messages: false,
             next_report_at: now,
             loss_reported_at: None,

@@ -24,7 +24,7 @@ const OUTAGE_OPENING_COUNT: usize = 128;
 const OUTAGE_TEST_COUNT: usize = 4;
 /// Paths fail together, so each one on which only the stream answers pays for opening this many to silent peers.
 const OPENINGS_PER_FAILURE: usize = 4;
-/// A silent peer is otherwise probed once in this time per peer. It may only be slow, and gets the probes of all.
+/// A silent peer is reported, and probed outside its turn, at most once in this time per peer. It may only be slow, and gets the probes of all.
 const SILENT_INTERVAL_PER_PEER: Duration = Duration::from_millis(50);
 /// Hosts return together, so each silent peer that answers causes probes of this many others.
 const PROBES_PER_RETURN: usize = 8;
@@ -134,7 +134,8 @@ impl Endpoint {
         }
         // Any earlier silence suppresses the report, or a saturated committee would send `n^2` of them per interval.
         let next_report_at = std::mem::replace(&mut self.next_report_at, now + REPORT_INTERVALS.0);
-        if was_reported || !is_alone || self.conditions.is_congested || now < next_report_at {
+        let is_news = !was_reported && is_alone && !self.conditions.is_congested && now >= next_report_at;
+        if !(is_news && self.admit_report(now, suspect)) {
             return;
         }
         let select_medium = |link: &Link| match link.path.is_confirmed() {
@@ -147,9 +148,24 @@ impl Endpoint {
         }
     }
 
+    /// Returns whether a report of `suspect` may be sent or heeded. A slow peer falls silent often, and each time would
+    /// get the probes of all.
+    fn admit_report(&mut self, now: Instant, suspect: PeerId) -> bool {
+        let interval = self.compute_silent_interval();
+        self.links.get_mut(&suspect).is_none_or(|link| {
+            link.reported_at.take_if(|time| now >= *time + interval);
+            link.reported_at.is_none() && link.reported_at.replace(now).is_none()
+        })
+    }
+
+    fn compute_silent_interval(&self) -> Duration {
+        SILENT_INTERVAL_PER_PEER * self.links.len() as u32
+    }
+
     /// A report is no evidence, so only this validator's own probe can make `suspect` silent.
     fn probe_suspect(&mut self, now: Instant, suspect: PeerId) {
-        if let Some(link) = self.links.get_mut(&suspect)
+        if self.admit_report(now, suspect)
+            && let Some(link) = self.links.get_mut(&suspect)
             && !std::mem::replace(&mut link.is_suspected, true)
             && !link.path.is_awaiting_answer()
             && self.budget.admit_reactions(now, Reaction::Datagram, 1)
@@ -241,6 +257,6 @@ impl Endpoint {
                 self.send_probe(now, peer);
             }
         }
-        self.probe_silent_peers(now, 1, SILENT_INTERVAL_PER_PEER * self.links.len() as u32);
+        self.probe_silent_peers(now, 1, self.compute_silent_interval());
     }
 }

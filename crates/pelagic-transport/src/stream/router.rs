@@ -215,7 +215,7 @@ impl Router {
         let membership_proof = session.announcement.membership_proof.take();
         let is_admitted = self.access_table(|table| {
             if let Some(peer) = table.find_peer(session.peer_id) {
-                peer.announcement = Some(session.announcement.clone());
+                peer.announcement = Some(Arc::new(session.announcement.clone()));
             }
             table.is_admitted(session.peer_id)
         });

@@ -102,7 +102,7 @@ impl Pair {
 fn peers_stay_connected_without_streams_and_reopen_one_without_a_report() {
     let mut pair = Pair::suspend();
     for (index, peer_index) in [(0, 1), (1, 0)] {
-        assert_eq!(pair.nodes[index].0.transport.get_monitor().count_connected_peers(&[]).0, 1);
+        assert_eq!(pair.nodes[index].0.transport.get_monitor().list_connected_peers().len(), 1);
         pair.send_message(index, peer_index, Lane::Certification);
         pair.run_until(|pair| pair.events[peer_index] == [Some(vec![9])]);
     }
@@ -162,7 +162,7 @@ fn killed_peer_without_a_stream_is_disconnected_by_probes() {
     pair.nodes.pop();
     pair.run_until(|pair| {
         let monitor = pair.nodes[0].0.transport.get_monitor();
-        monitor.count_connected_peers(&[]).0 == 0 && monitor.list_responsive_peers().is_empty()
+        monitor.list_connected_peers().is_empty() && monitor.list_responsive_peers().is_empty()
     });
 }
 
