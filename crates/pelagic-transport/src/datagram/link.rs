@@ -44,6 +44,8 @@ pub(super) struct Link {
     pub(super) is_suspected: bool,
     /// When this validator last sent or heeded such a report.
     pub(super) reported_at: Option<Instant>,
+    /// Whether it is silent, and gets a probe as soon as possible because another has returned.
+    pub(super) may_have_returned: bool,
     /// Whether messages for it were dropped since the protocol last learned of a connection.
     pub(super) has_lost_messages: bool,
     /// From when this peer's next report of a silent one is heeded.
@@ -64,6 +66,7 @@ impl Link {
             swept_at: None,
             is_suspected: false,
             reported_at: None,
+            may_have_returned: false,
             has_lost_messages: false,
             next_report_at: now,
             loss_reported_at: None,

@@ -96,19 +96,15 @@ impl Endpoint {
     /// Follows an answer or an acknowledgement, which shows that both directions work.
     fn record_response(&mut self, now: Instant, peer: PeerId) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.is_suspected = false;
+            (link.is_suspected, link.may_have_returned) = (false, false);
         }
         self.report_lost_messages(peer);
         if self.responsiveness.record_answer(peer) {
-            self.probe_silent_peers(now, PROBES_PER_RETURN, Duration::ZERO);
-        }
-    }
-
-    /// Probes the next `count` silent peers, in a cycle, unless one had a probe within `interval`.
-    fn probe_silent_peers(&mut self, now: Instant, count: usize, interval: Duration) {
-        for peer in self.responsiveness.select_silent_peers(count) {
-            if self.links.get(&peer).is_some_and(|link| link.path.has_probe_expired(now, interval)) {
-                self.repeat_probe(now, peer);
+            for other in self.responsiveness.select_silent_peers(PROBES_PER_RETURN) {
+                if !self.repeat_probe(now, other) {
+                    self.probed_peers.insert(other);
+                    self.links.entry(other).and_modify(|link| link.may_have_returned = true);
+                }
             }
         }
     }
@@ -181,6 +177,7 @@ impl Endpoint {
     pub(super) fn send_probe(&mut self, now: Instant, peer: PeerId) {
         let (probe, is_suspect) = (self.create_probe(now), now < self.suspect_until);
         let Some(link) = self.links.get_mut(&peer) else { return };
+        link.may_have_returned = false;
         if link.path.record_probe(now, is_suspect) {
             let round_trip = link.path.get_stream_round_trip().max(self.answers.get_shared_round_trip());
             self.responsiveness.record_probe(now, peer, round_trip);
@@ -239,7 +236,10 @@ impl Endpoint {
             self.handle_silence(now, peer, self.links.get(&peer).is_some_and(|link| link.is_suspected));
         }
         for peer in std::mem::take(&mut self.probed_peers) {
-            let is_awaited = self.links.get(&peer).is_some_and(|link| link.path.is_awaiting_answer());
+            let is_awaited = self
+                .links
+                .get(&peer)
+                .is_some_and(|link| link.path.is_awaiting_answer() || link.may_have_returned);
             if is_awaited && !self.repeat_probe(now, peer) {
                 self.probed_peers.insert(peer);
             }
@@ -257,6 +257,11 @@ impl Endpoint {
                 self.send_probe(now, peer);
             }
         }
-        self.probe_silent_peers(now, 1, self.compute_silent_interval());
+        let interval = self.compute_silent_interval();
+        if let [peer] = self.responsiveness.select_silent_peers(1)[..]
+            && self.links.get(&peer).is_some_and(|link| link.path.has_probe_expired(now, interval))
+        {
+            self.repeat_probe(now, peer);
+        }
     }
 }
