@@ -92,6 +92,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [A full mesh for the Certification lane](design/full-mesh-transport.md)
 - [Compressing agreement messages](design/compression.md)
 - [Sessions that outlive their streams](design/idle-streams.md)
+- [A budget of packets for 1,000 members](design/packet-budget.md)
 - [Hidden validators and their sentries](design/sentries.md)
 - [Peer transport](design/node-transport.md)
 - [Stalled paths, slow readers and duplicates](design/path-failures.md)
