@@ -212,6 +212,8 @@ pub fn sum_products<const S: usize, const D: usize>(
     points.iter().zip(scalars).map(|(point, scalar)| point.multiply_public_vartime(scalar)).sum()
 }
 
+pub use sum_products as sum_products_concurrently;
+
 pub fn sum_products_secret(points: &[G1Affine], scalars: &[SecretScalar]) -> G1Affine {
     sum_products(points, &scalars.iter().map(SecretScalar::declassify).collect::<Vec<_>>())
 }
@@ -312,6 +314,10 @@ pub struct PreparedG2(G2Affine);
 impl PreparedG2 {
     pub const fn new(point: &G2Affine) -> Self {
         Self(*point)
+    }
+
+    pub fn record_use(&self) -> bool {
+        true
     }
 
     pub fn get_generator() -> &'static Self {
