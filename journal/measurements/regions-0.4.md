@@ -15,6 +15,7 @@ Each was written before its cluster started.
 6. **Is another shape of hosts a fairer test?** 17 members behind one tunnel have far fewer packets than the 100 Mbit/s that a validator may assume. The same build
    and bare protocol on 42 of 60 hosts of 4 cores, and on 72 of 99 hosts of 2 cores; and syncs on the root disk against the loop device.
 7. **Does a genesis of 1,000 end once small messages travel in datagrams, and what limits it next?** 30 hosts of 8 cores, traced, with packets and metrics.
+8. **Do budgets for retries end the collapse, and what is the next bottleneck?** The same hosts: `short-rounds-handoff`, and 1,000 members with a third paused.
 
 ## Method
 

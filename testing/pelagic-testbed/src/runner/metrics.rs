@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use pelagic_devnet::benchmark::metrics::{STEPS, parse_samples, scrape_nodes, sum_series};
+use tokio::task::JoinSet;
 
 use super::context::{Context, sleep_until_ms};
 use crate::record::{Event, Metrics, get_time_ms};
@@ -39,11 +40,14 @@ fn parse_metrics(text: &str) -> Metrics {
     }
 }
 
-/// Records the metrics of this host's validators, at the same rounds as every other host.
+/// Records the metrics of this host's validators. They take turns over the rounds of an interval: scraping all
+/// at once would delay that round's height, which no deployment's monitoring does.
 pub async fn record_metrics(context: Arc<Context>) {
     let (scenario, plan) = (&context.scenario, &context.layout.plan);
     let interval = MIN_SAMPLE_INTERVAL_ROUNDS.max(scenario.rounds / MAX_SAMPLE_COUNT);
-    for round in (scenario.warm_up_rounds..=scenario.rounds).step_by(interval as usize) {
+    // A paused validator answers only with a timeout, which must not delay the next turn.
+    let mut scrapes = JoinSet::new();
+    for round in scenario.warm_up_rounds..=scenario.rounds {
         // Late in a round its height is normally final, so the requests do not delay it.
         let offset_ms = scenario.feed.round_interval_ms * 9 / 10;
         let time_ms = context.get_due_ms(round).expect("the chain has started") + offset_ms;
@@ -51,11 +55,22 @@ pub async fn record_metrics(context: Arc<Context>) {
             continue;
         }
         sleep_until_ms(time_ms).await;
-        let active = context.get_active_validators();
-        let is_local =
-            |validator| active.contains(&validator) && plan.get_host(validator).address == context.address;
-        for (validator, metrics) in fetch_metrics(&context, is_local).await {
-            context.recorder.record_event(Event::Metrics { validator: validator as usize, round, metrics });
-        }
+        let turn = (round - scenario.warm_up_rounds) % interval;
+        let validators = Vec::from_iter(context.get_active_validators().filter(|&validator| {
+            plan.get_host(validator).address == context.address
+                && u64::from(validator) / plan.hosts.len() as u64 % interval == turn
+        }));
+        let context = Arc::clone(&context);
+        scrapes.spawn(async move {
+            for (validator, metrics) in fetch_metrics(&context, |number| validators.contains(&number)).await {
+                context.recorder.record_event(Event::Metrics {
+                    validator: validator as usize,
+                    round,
+                    metrics,
+                });
+            }
+        });
+        while scrapes.try_join_next().is_some() {}
     }
+    scrapes.join_all().await;
 }
