@@ -16,6 +16,7 @@ Each was written before its cluster started.
    and bare protocol on 42 of 60 hosts of 4 cores, and on 72 of 99 hosts of 2 cores; and syncs on the root disk against the loop device.
 7. **Does a genesis of 1,000 end once small messages travel in datagrams, and what limits it next?** 30 hosts of 8 cores, traced, with packets and metrics.
 8. **Do budgets for retries end the collapse, and what is the next bottleneck?** The same hosts: `short-rounds-handoff`, and 1,000 members with a third paused.
+9. **Do handoffs end with a realistic lead, at 400 and at 1,000, and what do they cost in latency and memory? Do the fault rows hold under the new rules?** Two deployments of 30 to 33 hosts.
 
 ## Method
 
@@ -184,4 +185,33 @@ The same build, with the data on the root disk. The earlier runs kept it on a lo
 | 72 of 99, with 2 cores | 356 / 400 / 428 | 363 / 482 / 538 | 9,845 / 17,072 / 17,360; 89 heights missing |
 
 Wrong guess: fewer members per tunnel would be fairer. A machine that nears its share of processor time is stopped for about 22 ms at a time, and more machines include more starved
-ones. On 2 cores the pause alone started a collapse that never ended, with 1,300 to 1,650 messages per member and second. Later runs use 24 hosts of 8 cores and the root disk.
+ones. On 2 cores the pause alone started a collapse that never ended, with few dropped packets and 1,300 to 1,650 messages per member and second. Later runs use 24 hosts of 8 cores and the root disk.
+
+## 9. Each change's first run
+
+One traced run each, on a new set of hosts, so differences below about 30 ms at p50 and 200 ms at p99 mean nothing. The messages per member do not depend on the hosts.
+
+| Build: 93829122 and | Scenario | Latency | Genesis | Messages per member and second |
+| --- | --- | --- | --- | --- |
+| nothing | `short-rounds-steady` | 431 / 647 / 762 | 17 s | 190 to 270 |
+| nothing | `short-rounds-handoff` | 455 / 8,067 / 8,627; it carried over | 15 s | up to 1,617 |
+| nothing | 1,000 members | | none in 65 s | |
+| small messages in datagrams, and a window for dials | 1,000, a third paused, no handoff | 414 / 747 / 849 | 54 s | |
+| those, and budgets for retries; some hosts lacked IFMA | the same | 449 / 763 / 875 | 75 s | 80 to 115 |
+| the same | `short-rounds-steady` | 404 / 522 / 575 | 17 s | 140 to 160 |
+| those, and a brake on finality's latency | `short-rounds-handoff` | 431 / 1,156 / 1,573; it carried over | 15 s | 125 to 270 |
+
+No host dropped a packet in the steady state any more. The handoff no longer collapsed, but its completions moved at 0.2 to 0.55 MB/s, and were unfinished after 63 s.
+
+| Mean ms above the network, in rows 6 and 5 | 400 | 1,000 |
+| --- | --- | --- |
+| From the block's release to the last vote | 9 | 23 |
+| To and in the three collectors | 21 | 32 |
+| From two outcomes to their last member | 21 | 48 |
+| That member's verification and sync: partial; acknowledgement | 19; 10 | 30; 19 |
+
+At 400, one host with 34% steal sent 40% of the last signatures.
+
+**A fault of the testbed.** It scraped the metrics of all validators in the same round, every 20 rounds. At 1,000 that took 0.3 to 0.4 core-s per host. They now take turns.
+
+**A mistake in the method.** A change to the collection script was not rehearsed, and lost the hosts' data of the fourth row, which had to be repeated.
