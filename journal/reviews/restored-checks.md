@@ -41,3 +41,6 @@ A model that wrote none of those fixes read them. The mutations and seeds used t
 | --- | --- | --- |
 | The mutations "a lost registration" and "the acknowledged sub-shares" no longer had to lose a share, since no seed found that | Each has a directed schedule in which the simulator's checker must report P7 | Both do. A first attempt failed because a test without `disk_losses` keeps a rolled-back node faulty forever, so P7 skipped it. |
 | The forked backlog no longer checked which block is final | One submitted branch must be final up to its leaf, in ten seeds | It passes. Requiring the longer branch looked like a stall in seed 6. In its trace, the timeouts for both siblings had a quorum, as V2 allows, and the shorter branch won and ended. 0.3.0's single seed passed by chance. |
+
+`finality_is_timely_on_slow_disks` was an expected failure in 0.3.0, and passes since the mirrored journal. It failed once with 2,069 ms, beside builds on the same disk. On a tmpfs, 28 runs
+of the builds before and after the inline commits had a maximum of 1,213 to 1,230 ms, and 6 had 1,827 to 1,835: four or six injected syncs. The rest was the real disk, so its data is now in memory. The limit, the delay and the seed are unchanged.

@@ -67,7 +67,11 @@ fn read_scenario(name: &str) -> String {
 
 /// Returns a directory that holds `scenario` as `test.toml`.
 fn create_directory(scenario: &str) -> TempDir {
-    let directory = TempDir::new().unwrap();
+    create_directory_in(&std::env::temp_dir(), scenario)
+}
+
+fn create_directory_in(parent: &Path, scenario: &str) -> TempDir {
+    let directory = TempDir::new_in(parent).unwrap();
     fs::write(directory.path().join("test.toml"), scenario).unwrap();
     directory
 }
@@ -240,12 +244,14 @@ fn run_does_not_end_during_an_erasure() {
     assert!(output.status.success(), "{output:?}; the logs are in {}", directory.keep().display());
 }
 
-/// Expected to fail: a height waits for six syncs of the journal and one of the history, besides those of other heights.
+/// A height waits for four syncs, and in one run of eight for six. The data is in memory, so that a sync takes only the
+/// injected time, whatever other tests write.
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn finality_is_timely_on_slow_disks() {
     let _read_guard = SCENARIO_LOCK.read().unwrap_or_else(PoisonError::into_inner);
-    let directory = create_directory(
+    let directory = create_directory_in(
+        Path::new("/dev/shm"),
         r#"description = "every sync takes 300 ms, and no two heights overlap"
         seed = 1
         rounds = 6
