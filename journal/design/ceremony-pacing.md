@@ -62,7 +62,7 @@ each still sent over 1 MB/s of completions.
 
 Probes are too few to measure a loss of a few percent within a second. The latency of finality shows any host that the quorum needs, and every member sees it. But dishonest members can add 300 ms at will, so it must not decide P8:
 
-- 60 ms above the baseline only spends the lead's margin, and never goes below what the deadline needs.
+- At first, 60 ms above the baseline lowered the rate to 0.7, or to what the deadline needed. That was removed: on noisy hosts it always applied, and a handoff of 1,000 with a lead of 600 s left 45 s for its endorsements and carried over.
 - A lag of 1 s, at which P6 is at risk, halves the rate every 500 ms. A network that always lags does not count, or its ceremonies would run at the minimum.
 
 At first every such lag also held the rate at 0.7 of its earlier value. In one run of `short-rounds-handoff` on 24 hosts, P6 then held, at 431 / 1,156 / 1,573 ms. But two hosts that lost a third of their time caused a lag every

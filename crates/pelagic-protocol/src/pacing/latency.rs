@@ -34,13 +34,6 @@ impl FinalityLatency {
     pub fn find_baseline(&self) -> Option<Duration> {
         self.estimates.as_ref().map(|(_, baseline)| baseline.get_minimum())
     }
-
-    /// Returns by how much the average exceeds the baseline.
-    pub fn compute_excess(&self) -> Duration {
-        self.estimates
-            .as_ref()
-            .map_or(Duration::ZERO, |(average, baseline)| *average - baseline.get_minimum())
-    }
 }
 
 #[cfg(test)]
@@ -49,7 +42,7 @@ mod tests {
 
     #[test]
     fn baseline_follows_a_higher_latency_only_outside_a_ceremony() {
-        let excesses = [false, true].map(|has_ceremony| {
+        let baselines = [false, true].map(|has_ceremony| {
             let mut latency = FinalityLatency::default();
             for latency_ms in [200; 100].into_iter().chain([500; 400]) {
                 latency.record_height(
@@ -58,8 +51,8 @@ mod tests {
                     has_ceremony,
                 );
             }
-            (latency.compute_excess().as_secs_f64() * 1000.0).round()
+            (latency.find_baseline().unwrap().as_secs_f64() * 1000.0).round()
         });
-        assert_eq!(excesses, [0.0, 300.0]);
+        assert_eq!(baselines, [500.0, 200.0]);
     }
 }
