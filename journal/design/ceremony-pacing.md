@@ -46,6 +46,8 @@ These are simulated seeds with the model arithmetic: those that violate P6, and 
 | only the unscaled allowance | 8; 2,457 ms | not run |
 | **both** | **0; 1,447 ms**, and 0 of 40 more | **0; 1,400 ms**, and 0 of 60 more |
 
+The unscaled allowance would have slowed short leads on a starved machine, so it was then replaced by the cause's fix: only the schedule decides whether a lead is short.
+
 The slow start replaces the fixed 1.4 MB/s of a handoff's first 3 s. It applies only while a ceremony downloads, since a member's catch-up may need the rate during its waits.
 By calculation it costs a handoff of 400 in three regions about 2.5 s.
 
