@@ -14,12 +14,12 @@ Packets that one of 1,000 validators sends, with acknowledgements. "Now" is the 
 
 | phase | needed | before | now |
 | --- | --- | --- | --- |
-| a start: keys, a poll, an inventory | 3,500 with a handshake over UDP; 6,000 over TCP | with the registrations, 20,000 to 35,000 in 35 s; no end on starved hosts | about 12,000 in 20 s |
+| a start: keys, a poll, an inventory, a registration | 5,500 with a handshake over UDP; 9,500 over TCP | 39,000 in 65 s, and no end on starved hosts | 11,700 in 28 s |
 | one small message to all | 2,000 | 7,000 to 14,000 on new streams | 2,000 |
-| a genesis after the start: registrations, excerpts, two inventories, 25 archives' dealings | 9,500 | no end | about 12,000 |
+| a genesis after the start: excerpts, an inventory, 25 archives' dealings, 58 s of presence | 6,000 | no end | 10,400 |
 | a handoff with a third absent: six such rounds among 667, and 170 MB | 8,000 and 210,000 | | not measured by kind |
 | the pause of a third | 1,700: one probe of each peer | about 6,000 in 10 s, by reading | 2,700 in 16 s |
-| steady at 200 ms, per second: heights; presence | 30; 17 | 380 for polls alone, while any awaited an answer | 130; 45 |
+| steady at 200 ms, per second: heights; presence | 30; 17 | 380 for polls alone, while any awaited an answer | 155; 40 |
 
 The bulk data of a handoff needs 25 times the packets of its small messages, so its pace decides there.
 
@@ -53,7 +53,7 @@ They were not measured one by one at 1,000.
 
 | option | result |
 | --- | --- |
-| A handshake over UDP | Not built. It saves about 6,000 packets once per start, 6 s of a host's capacity. It needs its own retransmission, cookies and T12, and TCP would remain for blocked UDP. |
+| A handshake over UDP | Not built. It saves about 4,000 packets once per start, 4 s of a host's capacity. It needs its own retransmission, cookies and T12, and TCP would remain for blocked UDP. |
 | One budget for everything | Rejected. The probes of 333 paused peers would starve the one stream that finality needs, so each reaction has its own rate. |
 | A budget per sender only | The first version. A slow validator gets the budgets of 999 senders: 4 probes per second each, and a dial. So every reaction that names one peer also has an interval that grows with `n`. |
 | A window that shrinks with unanswered dials | Reasoned about: a dead third would hold it at its minimum. Only a handshake that ends late shrinks it. |
