@@ -54,7 +54,7 @@ They were not measured one by one at 1,000.
 | option | result |
 | --- | --- |
 | A handshake over UDP | Not built. It saves about 4,000 packets once per start, 4 s of a host's capacity. It needs its own retransmission, cookies and T12, and TCP would remain for blocked UDP. |
-| One budget for everything | Rejected. The probes of 333 paused peers would starve the one stream that finality needs, so each reaction has its own rate. |
+| One budget for everything | The first version had one for probes and repeated messages. A third of the peers could exhaust it by sending without answering, and a lost message then blocked its pair for good. Each reaction now has its own rate. |
 | A budget per sender only | The first version. A slow validator gets the budgets of 999 senders: 4 probes per second each, and a dial. So every reaction that names one peer also has an interval that grows with `n`. |
 | A window that shrinks with unanswered dials | Reasoned about: a dead third would hold it at its minimum. Only a handshake that ends late shrinks it. |
 | Skipping the turn of a peer that has just probed | Not built. It halves the 42 probes and answers per second, but lets peers choose the samples of the congestion signal. |

@@ -10,12 +10,16 @@ use crate::limits::{Rate, RateLimiter};
 /// What a missing answer may cause. Each has its own rate, so that none starves another.
 #[derive(Clone, Copy)]
 pub(super) enum Reaction {
-    /// A datagram that repeats a probe or a part of a message, or a probe outside the sweep.
-    Datagram,
+    /// A probe that repeats one, or is outside the sweep.
+    Probe,
+    /// A datagram that repeats a part of a message.
+    Repetition,
     /// A probe on an open stream that only compares it with datagrams. A queue that only those have affects every path.
     Comparison,
-    /// The opening of an idle stream for a message. It costs about 15 packets.
-    MessageStream,
+    /// The opening of an idle stream for an agreement message. It costs about 15 packets.
+    AgreementStream,
+    /// The same for messages that stay unacknowledged.
+    TransferStream,
     /// The same for a probe of a silent peer, which has probably stopped.
     ProbeStream,
 }
@@ -25,10 +29,12 @@ impl Reaction {
     fn get_rate(self) -> (Rate, usize) {
         let (cost_per_second, burst_seconds, cost) = match self {
             // The burst finds a silent third of 1,000 members at once.
-            Self::Datagram => (32, 45, 1),
+            Self::Probe => (24, 45, 1),
+            Self::Repetition => (32, 24, 1),
             Self::Comparison => (2, 4, 1),
             // The burst reaches all collectors.
-            Self::MessageStream => (8, 4, 1),
+            Self::AgreementStream => (8, 4, 1),
+            Self::TransferStream => (4, 4, 1),
             Self::ProbeStream => (1, 16, 2),
         };
         (Rate { cost_per_second, burst: Duration::from_secs(burst_seconds) }, cost)
@@ -36,7 +42,7 @@ impl Reaction {
 }
 
 pub(super) struct Budget {
-    limiters: [RateLimiter; 4],
+    limiters: [RateLimiter; 6],
     is_congested: bool,
 }
 

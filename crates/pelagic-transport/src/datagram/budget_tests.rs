@@ -166,10 +166,10 @@ fn link_that_drops_everything_gets_a_bounded_load_and_lost_messages_are_reported
     star.get_media = |_| (false, false);
     (0..10).for_each(|byte| star.broadcast_message(byte));
     let count = star.count_datagrams(create_seconds(60));
-    // The first attempts, the sweep with one fast cycle, the tests of the outage, and the budget with its burst.
-    assert!(count < PEER_COUNT + 60 * (22 + 16) + PEER_COUNT + (60 + 45) * 32, "{count}");
+    // The first attempts, the sweep with one fast cycle, the tests of the outage, and the budgets with their bursts.
+    assert!(count < PEER_COUNT + 60 * (22 + 16) + PEER_COUNT + (60 + 45) * 24 + (60 + 24) * 32, "{count}");
     let opened_count = star.opened_indices.len();
-    assert!(opened_count <= (60 + 4) * 8 + 60 / 2 + 9, "{opened_count}");
+    assert!(opened_count <= (60 + 4) * 4 + 60 / 2 + 9, "{opened_count}");
     assert_eq!(star.count_reports(), 0);
     star.get_media = |_| (true, true);
     star.count_datagrams(create_seconds(60));
@@ -215,6 +215,32 @@ fn peer_that_every_other_reports_in_turn_gets_one_probe() {
     }
     // The sweep's count depends on its phase.
     assert!(star.datagram_count <= steady_count + 3, "{} against {steady_count}", star.datagram_count);
+}
+
+#[test]
+fn peers_that_keep_sending_but_never_answer_starve_no_repetition() {
+    let mut star = Star::connect();
+    star.get_media = |index| (index % 3 > 0, index % 3 > 0);
+    let run_attack = |star: &mut Star, seconds| {
+        for _ in 0..seconds * 20 {
+            for (codec, _) in star.peers.iter_mut().step_by(3) {
+                codec.encode_messages([&[2][..]], |bytes| {
+                    star.endpoint.handle_datagram(star.now, &bytes).unwrap()
+                });
+            }
+            star.advance_step();
+            star.endpoint.output.inputs.clear();
+        }
+    };
+    run_attack(&mut star, 25);
+    let get_media = std::mem::replace(&mut star.get_media, |index| (index % 3 == 1, index % 3 > 0));
+    star.broadcast_message(0);
+    star.advance_step();
+    star.get_media = get_media;
+    run_attack(&mut star, 2);
+    assert!(
+        (OPEN_STREAM_COUNT..PEER_COUNT).all(|index| index % 3 == 0 || star.served_indices.contains(&index))
+    );
 }
 
 #[test]

@@ -133,8 +133,8 @@ impl Channel {
         (self.histories.entry(peer).or_default().delivered_id.replace(id) != Some(id)).then_some(bytes)
     }
 
-    /// Returns the messages that were not acknowledged in time. A first attempt has `min_timeout`, or twice the peer's last
-    /// round trip up to four times that.
+    /// Returns the messages that were not acknowledged in time, by their last attempt, so that each gets its turn. A first
+    /// attempt has `min_timeout`, or twice the peer's last round trip up to four times that.
     pub(super) fn list_overdue(&self, now: Instant, min_timeout: Duration) -> Vec<OverdueMessage> {
         let overdue = self.transfers.iter().filter(|(peer, transfer)| {
             let round_trip = self.histories.get(peer).map_or(Duration::ZERO, |history| history.round_trip);
@@ -142,7 +142,9 @@ impl Channel {
             now >= transfer.attempted_at
                 + MAX_TIMEOUT.min(timeout * (1 << (transfer.attempt_count - 1).min(8)))
         });
-        Vec::from_iter(overdue.map(|(peer, transfer)| OverdueMessage {
+        let mut overdue = Vec::from_iter(overdue);
+        overdue.sort_unstable_by_key(|(_, transfer)| transfer.attempted_at);
+        Vec::from_iter(overdue.into_iter().map(|(peer, transfer)| OverdueMessage {
             peer: *peer,
             part_count: transfer.messages[0].len().div_ceil(PART_SIZE),
             needs_stream: transfer.attempt_count >= MAX_ATTEMPT_COUNT,

@@ -239,8 +239,11 @@ impl Endpoint {
                 None => self.compressor.handle_message(now, peer, message),
             }
         }
-        if self.responsiveness.is_silent(&peer) {
-            self.repeat_probe(now, peer);
+        // Like an answer, this needs no budget: the peer has paid for it with a datagram.
+        if self.responsiveness.is_silent(&peer)
+            && self.links[&peer].path.has_probe_expired(now, self.answers.get_probe_timeout())
+        {
+            self.send_probe(now, peer);
         }
         self.drain_outputs();
         Ok(())
@@ -270,10 +273,10 @@ impl Endpoint {
 
     /// Returns whether the idle stream of `peer` may be opened for a message. A silent peer would probably not get it
     /// there either, so only a stall justifies that (T8).
-    fn admit_opening(&mut self, now: Instant, peer: PeerId) -> bool {
+    fn admit_opening(&mut self, now: Instant, peer: PeerId, reaction: Reaction) -> bool {
         self.answers.has_only_streams(now)
             || (self.conditions.is_stalled || !self.responsiveness.is_silent(&peer))
-                && self.budget.admit_reactions(now, Reaction::MessageStream, 1)
+                && self.budget.admit_reactions(now, reaction, 1)
     }
 
     /// Sends `payload` in acknowledged datagrams. A long queue needs the stream's throughput.
@@ -281,7 +284,8 @@ impl Endpoint {
         if self.channel.send_message(now, peer, payload) {
             return;
         }
-        if self.responsiveness.is_responsive(&peer) && self.admit_opening(now, peer) {
+        if self.responsiveness.is_responsive(&peer) && self.admit_opening(now, peer, Reaction::TransferStream)
+        {
             self.request_stream(peer);
         } else if let Some(link) = self.links.get_mut(&peer) {
             self.channel.drop_oldest(peer);
@@ -297,9 +301,9 @@ impl Endpoint {
             if self.responsiveness.is_silent(&peer) {
                 continue;
             }
-            if needs_stream && self.admit_opening(now, peer) {
+            if needs_stream && self.admit_opening(now, peer, Reaction::TransferStream) {
                 self.channel.move_to_stream(peer);
-            } else if self.budget.admit_reactions(now, Reaction::Datagram, part_count) {
+            } else if self.budget.admit_reactions(now, Reaction::Repetition, part_count) {
                 self.channel.repeat_message(now, peer);
                 self.output.repetition_count += 1;
             }
@@ -371,8 +375,8 @@ impl Endpoint {
             || (delivery.is_retry && is_unanswered);
         // Any other message is acknowledged, and so shows by itself whether it needs the stream.
         let is_agreement = delivery.uses_datagram || delivery.is_retry;
-        let may_start_fallback =
-            may_lose_datagrams && (!is_idle || is_agreement && self.admit_opening(now, peer));
+        let may_start_fallback = may_lose_datagrams
+            && (!is_idle || is_agreement && self.admit_opening(now, peer, Reaction::AgreementStream));
         let link = self.links.get_mut(&peer).expect("the link was just found");
         let requests_fallback = may_start_fallback && link.path.request_fallback(now);
         let needs_probe = delivery.uses_datagram && link.path.is_untested();

@@ -84,7 +84,7 @@ impl Endpoint {
             self.output.path_changes.push((peer, !was_confirmed));
             // Under congestion, a stream also wins by its retransmissions.
             if was_confirmed && !self.conditions.is_congested {
-                if self.budget.admit_reactions(now, Reaction::Datagram, PROBES_PER_FAILURE) {
+                if self.budget.admit_reactions(now, Reaction::Probe, PROBES_PER_FAILURE) {
                     self.sweep.record_failure();
                 }
                 self.budget.refund_reactions(now, Reaction::ProbeStream, OPENINGS_PER_FAILURE);
@@ -110,10 +110,10 @@ impl Endpoint {
     }
 
     /// Probes `peer` if its last probe has expired, and the budget allows it. Returns whether it did.
-    pub(super) fn repeat_probe(&mut self, now: Instant, peer: PeerId) -> bool {
+    fn repeat_probe(&mut self, now: Instant, peer: PeerId) -> bool {
         let timeout = self.answers.get_probe_timeout();
         let is_admitted = self.links.get(&peer).is_some_and(|link| link.path.has_probe_expired(now, timeout))
-            && self.budget.admit_reactions(now, Reaction::Datagram, 1);
+            && self.budget.admit_reactions(now, Reaction::Probe, 1);
         if is_admitted {
             self.send_probe(now, peer);
         }
@@ -164,7 +164,7 @@ impl Endpoint {
             && let Some(link) = self.links.get_mut(&suspect)
             && !std::mem::replace(&mut link.is_suspected, true)
             && !link.path.is_awaiting_answer()
-            && self.budget.admit_reactions(now, Reaction::Datagram, 1)
+            && self.budget.admit_reactions(now, Reaction::Probe, 1)
         {
             self.send_probe(now, suspect);
         }
@@ -253,7 +253,9 @@ impl Endpoint {
                 self.answers.record_turn();
             }
             link.swept_at = Some(now);
-            if !link.path.is_awaiting_answer() {
+            if !link.path.is_awaiting_answer()
+                || link.path.has_probe_expired(now, self.answers.get_probe_timeout())
+            {
                 self.send_probe(now, peer);
             }
         }
