@@ -40,3 +40,20 @@ A first sketch concatenated the parts' digests. Two drafts that split one list d
 Five parts still have 166 MB, beside 50 MB of dealings. Completions beyond 64 MiB go to blobs, and are read twice, one part at a time. Without parts, each pass over the receivers would have read all of them.
 
 The model was written after the code, from the argument above, and found nothing.
+
+## Results
+
+Each figure is one run with a third absent. The runs on 24 hosts also had a brake that was [removed afterward](ceremony-pacing.md#the-latency-as-a-signal).
+
+| setting | before | divided |
+| --- | --- | --- |
+| Simulated, 72 members without churn: completions downloaded | 2,256, computed | 1,202 |
+| 400 members at 100 ms on 24 hosts, with a lead of 170 s: MB received per validator | 47, in an earlier run | 28.0; the handoff took 101 s, at 369 / 599 / 892 ms |
+| 1,000 members at 200 ms there, with a lead of 600 s: MB of the ceremony's messages per process | 300, computed | 170; about 183 without the joiners |
+| The same: peak memory | over 300 MiB, computed | 216 MiB |
+
+So the target of 170 MB is met only as a mean over all processes. The handoff of 1,000 carried over during its endorsements, since that brake had stretched its downloads to the deadline.
+
+In the simulated run, the draft added about 3 s. No endorser can build it any more, so all download it, at first from one proposer.
+
+**Not measured.** `oversized-chunks` with 400 members on one machine of 32 cores without IFMA did not end within 290 s, neither before nor after this change. Both runs kept about 25 cores busy.
