@@ -70,6 +70,11 @@ impl Transfer {
         Some((self.size, now - self.sent_at))
     }
 
+    /// Makes the timeout end within `remaining`, apart from the queueing delay.
+    pub fn limit_timeout(&mut self, now: Duration, remaining: Duration) {
+        self.timeout = self.timeout.min(now - self.sent_at + remaining);
+    }
+
     /// Returns when the transfer has failed. It gets more time while the link is busy with the bytes that were in
     /// flight beside it, and no more once the link has delivered twice as many.
     pub fn compute_deadline(
