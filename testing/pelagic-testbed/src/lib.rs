@@ -7,6 +7,7 @@ pub mod blocks;
 pub mod certificate;
 pub mod checker;
 pub mod disk;
+pub mod episodes;
 pub mod faulty_node;
 pub mod network;
 pub mod preload;

@@ -16,6 +16,7 @@ use pelagic_testbed::{
         plot::plot_latency,
     },
     disk::damage::remove_directory,
+    episodes::expand_episodes,
     faulty_node::run_faulty_node,
     network::enter_namespace,
     record::{Event, read_records},
@@ -153,6 +154,9 @@ struct RunOptions {
     /// Overrides feed.round_interval_ms, which scales every time in the scenario.
     #[arg(long)]
     round_interval_ms: Option<u64>,
+    /// Overrides the scenario's seed.
+    #[arg(long)]
+    seed: Option<u64>,
     /// Finds the critical path of every Nth height. The validators then run this program's protocol code.
     #[arg(long, value_name = "N", conflicts_with = "pelagic")]
     trace: Option<NonZeroU64>,
@@ -178,7 +182,12 @@ impl RunOptions {
         scenario.committee.validators = validators.unwrap_or(scenario.committee.validators);
         scenario.feed.round_interval_ms = self.round_interval_ms.unwrap_or(scenario.feed.round_interval_ms);
         scenario.trace_every_heights = self.trace.or(scenario.trace_every_heights);
-        scenario.validate().with_context(|| format!("invalid scenario {}", path.display()))?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        (scenario
+            .validate()
+            .and_then(|()| expand_episodes(&mut scenario))
+            .and_then(|()| scenario.validate()))
+        .with_context(|| format!("invalid scenario {}", path.display()))?;
         Ok(scenario)
     }
 }

@@ -3,7 +3,7 @@
 //! Sizes may be relative to the committee and times are in rounds, so one file serves every
 //! committee size and round interval.
 
-use std::{collections::BTreeMap, fs, num::NonZeroU64, path::Path};
+use std::{collections::BTreeMap, fs, num::NonZeroU64, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use pelagic_devnet::plan::Plan;
@@ -57,6 +57,9 @@ pub struct Scenario {
     /// Faults, which may overlap.
     #[serde(default)]
     pub faults: Vec<Fault>,
+    /// Faults in a random order. `expand_episodes` moves them to `faults`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub episodes: Vec<Episode>,
     /// What the checker requires besides the promises.
     #[serde(default)]
     pub expect: Expectations,
@@ -254,6 +257,16 @@ impl Fault {
             _ => None,
         }
     }
+}
+
+/// One `[[episodes]]` entry: faults that belong together, and get an epoch of their own.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Episode {
+    /// The rounds, from the start of that epoch, of which one is the episode's start.
+    pub start_rounds: RangeInclusive<u64>,
+    /// Their `at_round` counts from the episode's start.
+    pub faults: Vec<Fault>,
 }
 
 /// What a fault does.
