@@ -103,6 +103,8 @@ impl Default for CommitteeSettings {
 pub struct FeedSettings {
     /// The time between rounds.
     pub round_interval_ms: u64,
+    /// The genesis counts as ended at the first share, so blocks reach members that still derive theirs.
+    pub starts_at_first_share: bool,
     /// Each validator receives each block after a random delay of up to this much.
     pub jitter_ms: u64,
     /// The share of rounds without a block.
@@ -129,6 +131,7 @@ impl Default for FeedSettings {
     fn default() -> Self {
         Self {
             round_interval_ms: 500,
+            starts_at_first_share: false,
             jitter_ms: 0,
             skip_percent: 0,
             fork_percent: 0,

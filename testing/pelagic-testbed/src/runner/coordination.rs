@@ -103,7 +103,11 @@ pub async fn decide_chain_start(
             });
         }
     }
-    polls.join_all().await;
+    if context.scenario.feed.starts_at_first_share {
+        polls.join_next().await;
+    } else {
+        polls.join_all().await;
+    }
     let end_ms = get_time_ms();
     context.recorder.record_event(Event::GenesisEnded { elapsed_ms: end_ms - genesis_start_ms });
     end_ms
