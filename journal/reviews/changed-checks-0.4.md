@@ -1,0 +1,42 @@
+# Review of the checks that 0.4 changed
+
+A changed fault test must be as strict as the one that it replaces. This review is by a model that wrote none of the changes. It is no security audit.
+
+**Method.** It read the diff of the tests, checkers and mutations from e589efb1 on, and four older changes that no review had covered.
+A verdict rests on that reading, unless it gives a result. Tests that were only added were not reviewed.
+
+## Restored
+
+| check | finding | now |
+| --- | --- | --- |
+| The launcher of `testing/checks` (1b271343) | Its seed selected the order, times and targets of the faults. No scenario did. | `[[episodes]]`, `--seed` and `long/random-faults.toml`. Like the launcher, CI does not run it. The absence through three handoffs stays a fixed scenario. An episode does not wait for the previous one's recovery, so each has an epoch. |
+| `oversized-chunks` (1f2829c1) | The chain had come to wait for every share. The heights that were late in 0.3.0 were those before the `q`-th share, so a figure without them is not comparable. | `starts_at_first_share` starts it 2 s after the first share again. Nobody has run that with 400 members. |
+| Late responses in `ceremony_attacks/downloads.rs` | The limit rose from 1 to 1.5 s for three sizes, but the mean of four seeds replaced it only for 7 members. | 4 and 16 members have 1 s again; their delays were 0.11 and 0 s. |
+
+## Still weaker
+
+| check | finding |
+| --- | --- |
+| The capacities of the overload tests and seeds (d4583cac) | On one site, links get twice, and processors 1.5 times, what the stated utilization gives. The usual load had fallen 1.5 to 3.6 times, so the absolute capacity is between 0.55 and 1.33 of the former one. But the usual load fills a link to 37%, where the tests say 75%. At a true 75%, five tests failed at 0abeadc9. With the collectors' repair and runs of heights, three of the nine `backlog_drains` tests still do: 22 s for a limit of 20, 49 s for 40, and 103 s after a restart of all. Each of those backlogs ends. |
+| Missed votes in two health tests (d4583cac) | The least count fell from 50 and 70 to 16, since only a height's witnesses count now. The exact participation of each member is still required. |
+
+## As strict
+
+| check | reason |
+| --- | --- |
+| S5 exempts a quorum that a faulty node has sent (93829122) | The exemption names the aggregate signature. A correct member's part of it left that member earlier, as a signature or in its own quorum, and was checked then. A correct collector's new quorum is still checked, now also without a claim to the lead. |
+| S5 exempts an endorser's skipped parts (K12) | It takes the skipped parts from the product's own function. A mutation of that function must fail the tests in `parts.rs`, and P7's check derives each share from all parts. |
+| The census accepts a directory without `format.json`, `anchor.json` and `history` (7d5a6f66) | A missing directory was always left out. Both count as no copy, and a healthy member must still end with every height. |
+| The testbed takes `f` and `q` from each epoch (23c2577a) | Without `sizes`, every threshold is unchanged. |
+| The clients' timeouts grow by three emulated round trips (3c34d9b1) | They only decide when a client reconnects. The latency limits are unchanged. |
+| The forked backlog (0cc973e8) | It requires a submitted leaf at or above the tip, within the same 5 s, in ten seeds. 0.3.0 required one branch in one seed, which V2 does not promise. |
+| Four mutations have directed tests instead of a seed search (c131ed98, 0cc973e8) | Each test must pass without its mutation. The two for P7 require the checker's own message. The random seeds no longer reach these four faults, which is a loss of coverage around them. |
+| One C library replaces eight (082ab0c9) | Each fault has the same calls, conditions and errors. A misspelled name does not compile. |
+| A first receipt awaits one write instead of two (5dfcb696, 224114b5) | The rule changed, and has a model and a test that loses every last write. |
+| `reconnection_repeats_a_whole_backlog_under_jitter` | It restarts the leader, and requires P6 and no retry above the first height. A vote that was not repeated would need one. |
+| `reconnections_repeat_only_the_lowest_heights…` | It subtracts one copy per request of a collector, and has four seeds instead of two. |
+| `block_jitter_causes_no_retry` | It leaves out the genesis, which has no block, and has three seeds instead of one. |
+| `burst_of_40_blocks…` allows 0.6 of a single height's messages, for 0.5 | It gained an absolute bound. The single height became cheaper. |
+| Ceremonies on the slowest links, the first handoff on slow links, the throughput under overload, and seed 1733 | Each was an expected failure for a while. The strict forms pass again, and their weaker companions are gone. New draws have changed seed 1733, so two directed tests keep its kind of restart. |
+| A stall opens 33 idle streams instead of all 200 (658a18dd) | That is T17's purpose. A failure of all datagrams must still open all. With 49 processes, exactly `q` and blocked datagrams, the slowest height took 1.5 s. |
+| `finality_is_timely_on_slow_disks` keeps its data in memory (8dcceeaa) | The injected delay, the limit and the seed are unchanged. |
