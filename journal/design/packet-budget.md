@@ -48,6 +48,20 @@ They were not measured one by one at 1,000.
 | 93829122 | no Open in 65 s; earlier builds had no share in 300 s | | |
 | this design | 54 s | 414 / 747 / 849 ms | |
 | with the new collectors, mostly without IFMA | 75 s | 449 / 763 / 875 ms | 36 steady; 103 at the peak |
+| with divided ceremonies, through a handoff that carried over | | 475 / 2,508 / 4,689 ms | 107 during it; 216 at the peak |
+
+An idle one of those validators took about 14 ms of processor time per second, before its polls on streams and its diagnostics became cheaper.
+
+On one machine, 96 validators ran in six network namespaces, each limited by `htb` with an `mpu` of a whole packet. One namespace was slower. Single runs on four busy cores:
+
+| packets per second and validator: slow; others | 93829122 | this design |
+| --- | --- | --- |
+| no limit | 30 packets per peer, 3.4 of them SYN | 26; 2.0 |
+| 30; 115 | no genesis in 150 s | the first version: none either |
+| 60; 200 | not run | the load fell to 30 per second; all shares after about 100 s in one run, and none in 150 s in another |
+
+That scale-down is unfair: probes and bursts have constant rates, so presence alone takes 30 packets per second there. It did show that the first version's
+probes on streams kept those open and had no budget.
 
 ## Options
 
