@@ -7,6 +7,7 @@ timeouts. The value was fixed when the attempt started. This attempt had even as
 
 **Wrong guess.** Only first attempts left in the trace, so a stale verification backlog seemed to fill the half of the window that retries may use.
 
-**Fix.** Each pass limits what remains of a timeout to four times the one that a new attempt would get.
+**Fix.** Each pass limits what remains of a timeout to four times the one that a new attempt would get, or 60 s. Without that minimum,
+the overload seed 1733 requested 11% more dealings on a full link, and violated P6.
 
 **Test.** `timeout_that_began_under_the_brake_ends_soon_after_it`.
