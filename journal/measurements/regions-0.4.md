@@ -17,6 +17,7 @@ Each was written before its cluster started.
 7. **Does a genesis of 1,000 end once small messages travel in datagrams, and what limits it next?** 30 hosts of 8 cores, traced, with packets and metrics.
 8. **Do budgets for retries end the collapse, and what is the next bottleneck?** The same hosts: `short-rounds-handoff`, and 1,000 members with a third paused.
 9. **Do handoffs end with a realistic lead, at 400 and at 1,000, and what do they cost in latency and memory? Do the fault rows hold under the new rules?** Two deployments of 30 to 33 hosts.
+10. **Do the rows with a third of 400 paused meet their targets on the merged build, alternating with 0.3.0?** Two deployments of 30 hosts, untraced.
 
 ## Method
 
@@ -215,3 +216,27 @@ At 400, one host with 34% steal sent 40% of the last signatures.
 **A fault of the testbed.** It scraped the metrics of all validators in the same round, every 20 rounds. At 1,000 that took 0.3 to 0.4 core-s per host. They now take turns.
 
 **A mistake in the method.** A change to the collection script was not rehearsed, and lost the hosts' data of the fourth row, which had to be repeated.
+
+## 10. Realistic leads, and the fault rows
+
+704ef16a with the collectors of 4fcd4fa0 and the ceremonies of 119e141a, once each, on two deployments of 33 hosts. A lead is half of an epoch, so a run would idle through the other half.
+The first two rows therefore used a build whose lead is all but 400 heights of the epoch, and were traced. A host's rank now also counts its steal in the run before.
+
+| Scenario | Latency | Handoff | Genesis | Memory: median; peak | Worst host's steal |
+| --- | --- | --- | --- | --- | --- |
+| 400 at 100 ms, a third paused, a lead of 170 s | 369 / 599 / 892 | 101 s; 28 MB, 2.7 core-s | 17 s | 46; 88 MiB | 19% |
+| 1,000 at 200 ms, a third paused, a lead of 600 s | 475 / 2,508 / 4,689 | carried over | 58 s | 107; 216 MiB | 23% |
+| `all-present` | 167 / 276 / 340 | | 16 s | 29; 47 MiB | |
+| `leader-power-loss` with 400 members | 227 / 470 / 582 | | 21 s | 30; 47 MiB | |
+| `dishonest`, a lead of 40 s | 540 / 1,587 / 1,870 | 25 s | 20 s | 42; 73 MiB | 21% |
+| `forks`, a lead of 40 s | 532 / 1,762 / 2,076 | carried over | 16 s | 46; 87 MiB | 36% |
+
+**At 400 the median is at the hosts' floor.** The mean path was network 317, syncs 18, arithmetic 4 and queueing 41 ms. The bare protocol on all of that deployment's hosts took 371 / 434.
+Calm seconds had a median of 358 and a maximum of 372.
+
+**At 1,000 the plan used up the lead.** The Open came 18 s into it. Dealings took until second 170 at 0.3 MB/s, and completions until 520 at 0.4 to 0.5 MB/s. The first candidate followed 48 s before the
+deadline, at which 662 members were sending endorsements and 369 still fetched contributions. The peak of 4.7 s fell in the dealings. Its slowest paths all crossed one host, which then lost 75% of its time.
+The messages rose to 350 per member and second, and the backlog drained.
+
+**Short leads still saturate.** Both peaks of the last two rows came 4 to 7 s after the Open. In `dishonest` a host then received up to 290 Mbit/s, and the tunnels dropped 36,000 packets per second.
+Outside the ceremony `forks` had windows of 820 and 827 at p99. `dishonest` had a median of 700 for 45 s, and then of 420.
