@@ -76,3 +76,39 @@ Most of these handoffs have 38 s in all, where a 6-hour epoch allows 28 minutes.
 | `pelagic devnet --validators 400`, without IFMA | 1 | p50 123, maximum 758, through a handoff | maximum 1,000 |
 | The same with `--epoch-length 100` | 3 | **it carries over;** maximum **472–1,766** | a handoff |
 | `pelagic bench --devnet --validators 400 --heights 60 --epoch-length 43200 --churn 0 --phase-window-ms 4000`, without IFMA | 3 | p50 110–116, maximum 127–131, genesis in **60–67 s** | 127–151, 152–167, 51–56 s |
+
+## Cryptography
+
+The ranges are the medians of three machines, on 0.2.0. [Cryptography benchmarks](../../docs/cryptography-benchmarks.md) has the method, and the figures without IFMA.
+
+| Operation | Pelagic | Peer | Speedup | Target |
+| --- | --- | --- | --- | --- |
+| Verify a signature | 153–226 µs | blst 0.98–1.47 ms | 6.4–6.5 | 3 |
+| Sign | 50–77 µs | commonware 138–245 µs | 2.7–3.2 | 2 |
+| 267 compressed partials to a verified signature | 1.8–2.4 ms | commonware 23–34 ms | 12.9–14.2 | 8 |
+| Find 133 invalid partials among 400 | 58–80 ms | commonware 581–813 ms | 9.1–10.5 | 6 |
+| Verify 1,000 signatures under one key | 15–20 ms | commonware 132–175 ms | 8.6–8.8 | 3 |
+| One validator's whole reshare | 279–350 ms | commonware 14–16 s | 42–51 | 20 |
+
+Validators send partials uncompressed, which takes the combination to 1.1–1.5 ms, and verify the collector's results with a
+hint, in 75–106 µs. The reshare takes 375–424 ms with every third dealer absent,
+and 1.3–1.7 s without IFMA. `pelagic-bench timing` found no timing leak on
+any backend: the largest |t| was 3.0, and 569 or more for its variable-time control.
+
+## Reads of a relay
+
+These are three alternating runs of 0.2.0 and 0.1.0, on a 32-core Zen 3 virtual machine without IFMA, whose host was
+busy. `reads` gives the relay's rate over nginx's. Each of its range workloads repeats 20 ranges; a range that is not
+repeated gains nothing over 0.1.0.
+
+| `pelagic-bench` command | 0.2.0 | 0.1.0 | Target |
+| --- | --- | --- | --- |
+| `reads --duration-s 2`: latest | **0.87**, 1.00, 1.08 | 1.30, 0.88, 0.96 | 1 |
+| Uneven heights | 1.06, 1.08, 1.29 | 1.23, 1.18, 1.32 | 1 |
+| JSON ranges of 100 (21–25k requests/s) | 1.13, 1.08, **0.82** | 0.72, 0.52, 0.47 | 1 |
+| JSON ranges of 1,000 (1.6–1.9k) | **0.94, 0.90**, 1.03 | 0.99, 0.97, 0.98 | 1 |
+| Binary ranges of 1,000 (14–16k) | 1.11, 1.29, 1.00 | 0.86, 0.65, 0.62 | 1 |
+| `backfill`: heights/s per core | **3,300, 3,500, 3,700** | 4,300, 3,500, 3,500 | 15,000 |
+
+In single runs of 0.1.0 with IFMA, `backfill` reached 19,500 heights/s per core. `history` opened 10 million heights in
+0.9 ms (target 2 s) and 4.7 MiB, and a cold lookup's p99 was 0.12 ms, or 1.2 ms by round (target 5 ms).

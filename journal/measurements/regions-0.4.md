@@ -240,3 +240,25 @@ The messages rose to 350 per member and second, and the backlog drained.
 
 **Short leads still saturate.** Both peaks of the last two rows came 4 to 7 s after the Open. In `dishonest` a host then received up to 290 Mbit/s, and the tunnels dropped 36,000 packets per second.
 Outside the ceremony `forks` had windows of 820 and 827 at p99. `dishonest` had a median of 700 for 45 s, and then of 420.
+
+## 11. Alternating with 0.3.0
+
+0abeadc9 with the collectors of 0b7c83e2, the brake of ca6a6592 and the hints of ed59d763, but without the batching of backlogs. Untraced, on two deployments of 30 hosts. Each run of 0.3.0 had the hosts of the run before it.
+
+| Scenario | Build | Genesis | Latency | core-ms; KiB per round | Worst host's steal |
+| --- | --- | --- | --- | --- | --- |
+| `third-paused` | new | 18 s | 408 / 516 / 598 | 10.0; 9.9 | 41% |
+| | 0.3.0 | none in 170 s | | | 60% |
+| | new | 19 s | 384 / 440 / 488 | 9.4; 9.8 | 20% |
+| | 0.3.0 | 78 s | 473 / 673 / 763; stopped after its last height | 15.5; 30.9 | 35% |
+| | new | 17 s | stopped at height 9 | | 39% |
+| `short-rounds-handoff` | new | 18 s | 426 / 978 / 1,763; it carried over | 8.8; 29.4 | 39% |
+| | 0.3.0 | none in 235 s | | | 39% |
+| | new | 18 s | 390 / 626 / 897; stopped at height 1,096 | 9.4; 38.1 | 27% |
+
+The failed geneses of 0.3.0 used the time that the third runs needed. The bare protocol on all 30 hosts took 395 / 482 and 377 / 441.
+
+**The remaining distance.** With a third paused, the median is 5 to 45 ms above the bare protocol's on selected hosts, and p99 40 to 120 ms; it follows the worst host's steal. The targets' p99 of 430 is 32 ms above that bare p99.
+At 100 ms the windows before the handoff had a p99 of 470 to 570, and the peak again came 7 s after the Open, in the dealings. A lead of 70 s is too short for these tunnels with 133 absent.
+
+**Not measured:** `ordinary-network`, 100 Mbit/s per host, `oversized-chunks`, and the handoff of 1,000 without the brake that slowed it in run 10.
