@@ -18,6 +18,8 @@ pub const REPLY_TIMEOUT: Duration = Duration::from_millis(400);
 pub struct NetworkConditions {
     /// Whether its own link or host has a standing queue.
     pub is_congested: bool,
+    /// Whether a queue delays the quorum, perhaps on another host (C10).
+    pub is_overloaded: bool,
     /// Whether a retry has not helped, perhaps because datagrams are being dropped. Each message then starts a fallback.
     pub is_stalled: bool,
     /// Whether a datagram was lost recently. Only the driver knows.
@@ -51,6 +53,9 @@ impl Delivery {
         is_retry: true,
     };
 
+    /// That of a [`Message::Wait`], which its sender repeats (C12).
+    const WAIT: Self = Self { uses_datagram: true, is_signature: false, is_retry: false, ..Self::RETRY };
+
     /// Returns the delivery of the encoded message `payload`.
     pub fn classify_message(payload: &[u8]) -> Self {
         let (uses_datagram, copied_recipient_count, is_signature) = match Message::decode(payload) {
@@ -63,6 +68,7 @@ impl Delivery {
                 AgreementMessage::Signature { .. } => (true, 1, true),
                 _ => (true, usize::MAX, false),
             },
+            Ok(Message::Wait(_)) => return Self::WAIT,
             Ok(Message::Announcement(_)) => (true, usize::MAX, false),
             _ => (false, 0, false),
         };
@@ -77,11 +83,11 @@ impl Delivery {
     }
 
     /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one
-    /// of them. A congested sender adds no second copy, since that would feed its queue.
+    /// of them. A queue on the way gets no second copy, which would feed it.
     pub fn count_datagrams(self, index: usize, is_in_fallback: bool, conditions: NetworkConditions) -> u8 {
         let count =
             if conditions.has_loss { self.lossy_recipient_count } else { self.copied_recipient_count };
-        let has_copy = index < count && !conditions.is_congested;
+        let has_copy = index < count && !conditions.is_congested && !conditions.is_overloaded;
         if self.uses_datagram { u8::from(!is_in_fallback) + u8::from(has_copy) } else { 0 }
     }
 }

@@ -72,6 +72,8 @@ pub enum Message {
     Announcement(Announcement),
     /// Between members and joiners, on the Background lane.
     Segment(Box<SegmentMessage>),
+    /// From a collector, on the Certification lane.
+    Wait(Wait),
 }
 
 /// A message about the seal of an ended segment of the history.
@@ -147,6 +149,15 @@ pub struct Announcement {
     pub lease_ms: u32,
     /// Present if the sender collects the votes, and takes itself for the leader.
     pub lead: Option<Lead>,
+}
+
+/// The sender collects `step` of `height`, which is late because signatures are missing (C12).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wait {
+    pub height: Height,
+    pub step: Step,
+    /// Whether the recipient's is one of them, and is to be sent again.
+    pub is_request: bool,
 }
 
 /// A collector's claim to the lead (C6).
@@ -401,9 +412,11 @@ impl Message {
     /// Returns the lane that carries this message, or `None` if either may.
     pub fn get_lane(&self) -> Option<Lane> {
         match self {
-            Self::Agreement(_) | Self::Inventory(_) | Self::LateVote { .. } | Self::Announcement(_) => {
-                Some(Lane::Certification)
-            }
+            Self::Agreement(_)
+            | Self::Inventory(_)
+            | Self::LateVote { .. }
+            | Self::Announcement(_)
+            | Self::Wait(_) => Some(Lane::Certification),
             Self::Poll { .. } | Self::Status(_) | Self::Challenge(_) | Self::Attestation(_) => None,
             Self::Ceremony(_)
             | Self::Segment(_)

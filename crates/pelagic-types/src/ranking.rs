@@ -1,13 +1,17 @@
 //! The public order of a committee's members at a position.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
 
 use crate::bytes::Hash;
+use crate::height_limits::count_rounds;
 use crate::identifiers::{Height, Position};
 use crate::report::Step;
+
+/// The least time between two heights with witnesses.
+pub const WITNESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the member indices in the order in which they rank for `position` (C1). No block affects it.
 pub fn rank_members(committee_root: &Hash, position: Position, committee_size: u16) -> Vec<u16> {
@@ -32,14 +36,12 @@ pub fn list_best_ranks(
     (0..committee_size).take(count).map(draw_member).collect()
 }
 
-/// Returns the ranks of the witnesses of `step`, to which members send even while its standing collectors work (C1).
-/// Those of the votes also sample participation, which is why there are two.
-pub fn list_witness_ranks(step: Step) -> Range<usize> {
-    match step {
-        Step::Vote => 0..2,
-        Step::Sign => 2..3,
-        Step::Store => 3..4,
-    }
+/// Returns the rank of the witness of `step`, to which members send even while its standing collectors work (C1). That of
+/// the votes also samples participation. With a shorter `round_interval`, one height per [`WITNESS_INTERVAL`] has them.
+pub fn find_witness_rank(position: Position, step: Step, round_interval: Duration) -> Option<usize> {
+    let period = count_rounds(WITNESS_INTERVAL, round_interval);
+    let is_skipped = matches!(position, Position::Height(height) if !height.0.is_multiple_of(period));
+    (!is_skipped).then_some(step as usize)
 }
 
 /// Returns the member indices in the order in which they rank as collectors of `height`.

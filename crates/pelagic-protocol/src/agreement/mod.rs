@@ -6,4 +6,4 @@
 pub(crate) mod certification;
 pub(crate) mod collector;
 mod consensus;
-mod overload;
+pub(crate) mod overload;

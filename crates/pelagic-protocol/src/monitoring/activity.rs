@@ -11,7 +11,7 @@ use std::time::Duration;
 use pelagic_certificate::CertificateBody;
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, PeerId, Position};
-use pelagic_types::ranking::{list_best_ranks, list_witness_ranks};
+use pelagic_types::ranking::{find_witness_rank, list_best_ranks};
 use pelagic_types::report::Step;
 use pelagic_types::statement::contains_index;
 
@@ -53,7 +53,9 @@ pub(crate) struct Activity {
 
 /// Returns the members of `committee` that get the votes of `height` whoever collects, and that sample it.
 pub(crate) fn list_vote_witnesses(context: &Context, committee: &Committee, height: Height) -> Vec<PeerId> {
-    let count = list_witness_ranks(Step::Vote).end.min(context.config.collector_count);
+    let round_interval = context.genesis.schedule.round_interval;
+    let count =
+        find_witness_rank(Position::Height(height), Step::Vote, round_interval).map_or(0, |rank| rank + 1);
     let indices =
         list_best_ranks(&committee.get_root(), Position::Height(height), committee.get_size(), count);
     indices.into_iter().map(|index| committee.get_peer(index)).collect()

@@ -1,18 +1,19 @@
 //! Blocks that arrive faster than one height's three round trips.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, Position};
-use pelagic_protocol::types::message::{Announcement, Lane, Message, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Announcement, Lane, Message, Subject};
 use pelagic_protocol::types::report::Step;
 use pelagic_protocol::{Bytes, Config};
 use pelagic_simulator::overload::start_chain;
 use pelagic_simulator::{Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
 
 use crate::support::{
-    create_block, get_subject, get_vote, mark_dishonest, record_traffic, stop_chain_at, submit_to_all,
-    wait_for_height, wait_until,
+    create_block, get_agreement, get_subject, get_vote, mark_dishonest, record_traffic, stop_chain_at,
+    submit_to_all, wait_for_height, wait_until,
 };
 
 /// Submits `count` blocks at once. Returns the time until all running members serve them, and the messages per height.
@@ -224,10 +225,17 @@ fn reconnection_repeats_a_whole_backlog_under_jitter() {
     submit_burst(&mut simulation, 32);
     wait_for_height(&mut simulation, 17);
     let retry_count = simulation.get_counter("retries");
+    let traffic = record_traffic(&mut simulation, |_| true);
     wait_for_height(&mut simulation, 32);
     let duration = simulation.now - started_at;
     assert!(duration <= LATENCY_LIMIT, "P6: the backlog drains in {duration:?}");
-    assert_eq!(simulation.get_counter("retries"), retry_count);
+    // The timer of height 17 still runs at a member that its final certificate has not reached.
+    let late_members = BTreeSet::from_iter(traffic.take().into_iter().filter_map(|(envelope, message)| {
+        let message = get_agreement(&message)?;
+        let is_retry = matches!(message, AgreementMessage::Signature { is_retry: true, .. });
+        (is_retry && message.get_position() == Position::Height(Height(17))).then_some(envelope.sender)
+    }));
+    assert_eq!(simulation.get_counter("retries"), retry_count + late_members.len() as u64);
 }
 
 /// Each crash loses the unsynced history, so the member may start more than a window below the burst (C14).

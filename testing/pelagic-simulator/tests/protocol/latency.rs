@@ -7,6 +7,7 @@ use pelagic_dishonest::{Behavior, DeadlockTarget};
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message};
 use pelagic_protocol::{Config, rank_collectors};
+use pelagic_simulator::overload::start_chain;
 use pelagic_simulator::{
     Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Percentiles, Placement, Plan, Scenario, Simulation,
     Step,
@@ -106,15 +107,25 @@ fn latency_recovers_when_isolated_members_return() {
 
 #[test]
 fn block_jitter_causes_no_retry() {
-    let parameters = create_parameters(Behavior::Silent);
-    let mut simulation = Simulation::new(Parameters {
-        plan: None,
-        epoch_length: 1000,
-        max_block_jitter: Duration::from_millis(400),
-        ..parameters
-    });
-    assert_timely_heights(&mut simulation, 20);
-    assert_eq!(simulation.get_counter("retries") + simulation.get_counter("view_changes"), 0);
+    for seed in 0..3 {
+        let mut simulation = start_chain(Parameters {
+            seed,
+            plan: None,
+            epoch_length: 1000,
+            max_block_jitter: Duration::from_millis(400),
+            max_backlog: 0,
+            ..create_parameters(Behavior::Silent)
+        });
+        // Two candidates for an entry of the genesis need a view change.
+        simulation.advance_time(Duration::from_secs(1));
+        let count_retries = |simulation: &Simulation| {
+            simulation.get_counter("retries") + simulation.get_counter("view_changes")
+        };
+        let genesis_count = count_retries(&simulation);
+        simulation.parameters.max_backlog = 1000;
+        assert_timely_heights(&mut simulation, 20);
+        assert_eq!(count_retries(&simulation), genesis_count, "seed {seed}");
+    }
 }
 
 /// The collectors spread several bitmaps and stop, and the backups' first tickets are lost. The only correct reserve
@@ -131,6 +142,8 @@ fn members_that_missed_the_tickets_sign_the_variants_of_the_backups() {
         move |envelope: &Envelope| match Message::decode(&envelope.payload).unwrap() {
             Message::Announcement(_) => false,
             message => match get_agreement(&message) {
+                // The collectors of height 2 would become proxies (C7).
+                Some(message) if message.get_position() == Position::Height(Height(2)) => false,
                 Some(AgreementMessage::Backup { .. }) => delivers_tickets,
                 Some(AgreementMessage::Signature { .. }) => envelope.recipient != reserve,
                 _ => true,

@@ -23,7 +23,7 @@ use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
 use pelagic_types::message::{
-    AgreementMessage, Announcement, Hint, MAX_SOURCE_COUNT, Outcome, WireCertificate,
+    AgreementMessage, Announcement, Hint, MAX_SOURCE_COUNT, Outcome, Wait, WireCertificate,
 };
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::{HeightDelay, Step};
@@ -41,8 +41,8 @@ use crate::timer::Timer;
 
 /// An endorsement quorum, a vote quorum and the proof of a view.
 const MAX_ATTACHED_OUTCOMES: usize = 3;
-/// How many higher heights join a retry while finality lags. It bounds the load on a queue, so it is not a time.
-const LAGGING_JOINING_HEIGHT_COUNT: u64 = 2;
+/// How many higher heights join a retry. It bounds the load on a queue, so it is not a time.
+const JOINING_HEIGHT_COUNT: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Certifier {
@@ -174,6 +174,18 @@ impl Certifier {
         Ok(())
     }
 
+    /// Takes in that the collector `sender` lacks signatures (C12).
+    pub fn handle_wait(&mut self, context: &mut Context, sender: PeerId, wait: Wait) {
+        if !wait.is_request {
+            self.collector.record_wait(context, sender, wait);
+        } else if let Some(state) = self.positions.get_mut(&Position::Height(wait.height))
+            && self.collector.admit_request(context, sender, wait.step)
+        {
+            state.handle_request(context, sender, wait.step);
+            context.trigger_timer(Timer::Agreement);
+        }
+    }
+
     /// Takes in `outcome` if it is the first of its step.
     pub fn handle_outcome(
         &mut self,
@@ -226,7 +238,7 @@ impl Certifier {
         let lowest = self.positions.get(&Position::Height(self.final_height + 1));
         let is_queued =
             self.is_lagging && lowest.is_some_and(PositionState::is_stalled) || has_long_queue(context);
-        self.final_height + if is_queued { 1 + LAGGING_JOINING_HEIGHT_COUNT } else { u64::MAX }
+        self.final_height + if is_queued { 1 + JOINING_HEIGHT_COUNT } else { u64::MAX }
     }
 
     /// Makes the next pass sign the receipts again, as far as S6 and S7 allow.
@@ -307,6 +319,8 @@ impl Certifier {
             let (position, step) = self.adopt_outcome(context, replica, outcome, hint, None);
             self.collector.record_first_copy(context, position, step, context.own_peer);
             context.trigger_timer(Timer::Collection);
+        } else {
+            self.collector.repair_steps(context);
         }
     }
 
@@ -334,7 +348,6 @@ impl Certifier {
         context.set_lagging(self.is_lagging);
         let max_repeated_height = self.find_max_repeated_height(context);
         let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
-        let joining_count = if self.is_lagging { LAGGING_JOINING_HEIGHT_COUNT } else { limits.steady_depth };
         let pipeline_depth = if is_first_height && self.is_lagging { 1 } else { admitted_depth };
         let mut parent = replica.get_ledger().find_certified_value(final_height);
         let (mut is_parent_signable, mut has_switched_branch, mut is_joint_retry) = (true, false, false);
@@ -375,11 +388,15 @@ impl Certifier {
                 state.open_position(context, collector, &instance);
                 state.allow_repetitions(height <= max_repeated_height);
                 state.run_consensus(context, replica, collector, &instance, &mut self.stable_proposer);
-                let has_expired = depth == 1 && state.poll_retry(context, replica, self.finalized_at);
+                let has_expired = depth == 1
+                    && collector.may_retry(context, id.get_position())
+                    && state.poll_retry(context, replica, self.finalized_at);
                 state.poll_source_timeout(context, collector, depth == 1);
-                let is_retry = has_expired || is_joint_retry && depth <= 1 + joining_count;
+                let is_retry = has_expired || is_joint_retry && depth <= 1 + JOINING_HEIGHT_COUNT;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
-                is_joint_retry |= has_expired && !is_overloaded(context);
+                is_joint_retry |= has_expired
+                    && !is_overloaded(context)
+                    && !collector.is_source_waiting(context, id.get_position());
             }
             parent = certified.or_else(|| find_followed_value(replica, &id, extended_candidate));
             has_switched_branch = candidates.first().is_some_and(|first| Some(*first) != parent);

@@ -24,6 +24,8 @@ use crate::io::Event;
 use crate::replica::{Replica, VerifiedOutcome};
 use crate::timer::Timer;
 
+/// For how many times `max_round_trip` a source that lacks votes keeps view 0 from expiring (C12).
+const MAX_HOLD_ROUND_TRIP_COUNT: u32 = 4;
 /// P6's limit.
 const MIN_REPORTED_DELAY: Duration = Duration::from_secs(2);
 
@@ -84,11 +86,29 @@ impl PositionState {
         self.reconnected_peers.insert(peer);
     }
 
+    /// Repeats the signatures of `step` for the collector `peer`, unless its request may have crossed them (C12).
+    pub fn handle_request(&mut self, context: &Context, peer: PeerId, step: Step) {
+        let round_trip = context.find_base_round_trip(&peer).unwrap_or_default();
+        let is_newest = self.step_times[step as usize + 1..].iter().all(Option::is_none);
+        if is_newest
+            && !self.is_held
+            && self.step_times[step as usize]
+                .is_some_and(|time| context.now > time + round_trip + context.config.hedging_delay / 8)
+        {
+            self.forget_recipient(peer);
+        }
+    }
+
+    fn forget_recipient(&mut self, peer: PeerId) {
+        self.sent.iter_mut().for_each(|(_, recipients)| recipients.retain(|other| *other != peer));
+    }
+
     pub fn allow_repetitions(&mut self, may_repeat: bool) {
         self.is_held = !may_repeat;
         if may_repeat {
-            let peers = std::mem::take(&mut self.reconnected_peers);
-            self.sent.iter_mut().for_each(|(_, recipients)| recipients.retain(|peer| !peers.contains(peer)));
+            std::mem::take(&mut self.reconnected_peers)
+                .into_iter()
+                .for_each(|peer| self.forget_recipient(peer));
         }
     }
 
@@ -156,10 +176,13 @@ impl PositionState {
     /// Starts over with more targets if the outcome of the newest step is late (C7). The position `is_lowest` if no
     /// other is open below it.
     pub fn poll_source_timeout(&mut self, context: &mut Context, collector: &mut Collector, is_lowest: bool) {
-        if self
-            .instance
-            .is_some_and(|instance| collector.poll_timeout(context, instance.get_position(), is_lowest))
+        let Some(position) = self.instance.map(|instance| instance.get_position()) else { return };
+        if !self.is_held
+            && let Some(peer) = collector.poll_new_source(context, position)
         {
+            self.forget_recipient(peer);
+        }
+        if collector.poll_timeout(context, position, is_lowest) {
             self.sent.clear();
             self.has_source_timed_out = true;
         }
@@ -230,6 +253,10 @@ impl PositionState {
             let signatures = vote.into_iter().chain(timeout).chain(sibling_timeouts);
             requests.extend(signatures.map(|request| (request, targets.clone())));
         }
+        if is_retry && matches!(position, Position::Height(_)) {
+            // The signatures for one recipient share a packet.
+            collector.record_retry(context, requests.first().map_or(0, |(_, recipients)| recipients.len()));
+        }
         let is_retry = std::mem::take(&mut self.has_source_timed_out) || is_retry;
         self.send_requests(context, replica, collector, requests, (position, step), is_retry);
     }
@@ -250,12 +277,15 @@ impl PositionState {
         let mut output =
             self.consensus.advance_instance(context, replica.get_signer_mut(), instance, stable_proposer);
         let view = replica.get_signer().get_state(&id).rules.get_view();
-        if self.is_held
-            && instance.candidates.len() == 1
+        let hold_end =
+            self.opened_at.unwrap_or_default() + context.config.max_round_trip * MAX_HOLD_ROUND_TRIP_COUNT;
+        if instance.candidates.len() == 1
             && view == View(0)
             && self.timeout_values.is_empty()
             && !output.timeout_values.is_empty()
-            && has_long_queue(context)
+            && (self.is_held && has_long_queue(context)
+                || collector.is_source_waiting(context, position)
+                    && !context.poll_deadline(Timer::Agreement, hold_end))
         {
             output.timeout_values.clear();
         }
@@ -361,11 +391,12 @@ impl PositionState {
                     Vec::new()
                 };
                 let sources = collector.list_sources(context, position, step);
-                let delivery = Delivery { recipients: recipients.clone(), outcomes, sources, is_retry };
+                let delivery =
+                    Delivery { recipients: recipients.clone(), outcomes, sources: sources.clone(), is_retry };
                 if replica.request_signature(context, &request, delivery) {
                     covered.extend(recipients);
                     self.step_times[step as usize].get_or_insert(context.now);
-                    collector.record_own_signature(context, position, step);
+                    collector.record_own_signature(context, position, step, &sources);
                 }
             }
             self.sent.push((request, covered));

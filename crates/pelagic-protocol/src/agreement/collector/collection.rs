@@ -10,10 +10,11 @@ use pelagic_types::pool::Pool;
 use pelagic_types::report::Step;
 use pelagic_types::statement::{Statement, Value, Vote, contains_index};
 
-use super::recipients::Outcomes;
+use super::recipients::{Outcomes, Source, Subscriptions};
 use super::sources::Sources;
 use super::standing::{StandingCollectors, is_distant};
 use super::targets::{Targets, Width};
+use super::timeouts::AwaitedOutcome;
 use super::voters::get_vote_tolerance;
 use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
 use crate::context::Context;
@@ -38,17 +39,14 @@ pub(super) struct Collection {
     pub is_public: bool,
     /// Whether several lower heights had no outcome when this position opened.
     pub is_queued: bool,
-    /// The newest step that this validator has signed, and when, until its outcome or timeout.
-    pub awaited_step: Option<(Step, Duration)>,
+    pub awaited: Option<AwaitedOutcome>,
     /// The newest step that this validator has signed.
     pub signed_step: Option<Step>,
-    /// When a timeout expired, until an outcome follows.
-    pub timed_out_at: Option<Duration>,
-    /// Whether the newest outcome followed a timeout.
-    pub has_followed_timeout: bool,
     pub has_reviewed_voters: bool,
     /// The message that announced this validator as a backup.
     pub ticket: Option<AgreementMessage>,
+    /// When this validator, as a backup, next says that it lacks a quorum (C8).
+    pub next_backup_notice_at: Option<Duration>,
 }
 
 /// What this validator becomes by acting for a late collector.
@@ -92,18 +90,17 @@ impl Collection {
             position,
             committee: committee.clone(),
             own_index: committee.find_member(&context.own_keys),
-            targets: Targets::new(position, committee, context.config.collector_count),
+            targets: Targets::new(context, position, committee),
             pool: Pool::default(),
             outcomes: Outcomes::default(),
             is_wide: is_entry,
             is_public: is_entry,
             is_queued: false,
-            awaited_step: None,
+            awaited: None,
             signed_step: None,
-            timed_out_at: None,
-            has_followed_timeout: false,
             has_reviewed_voters: false,
             ticket: None,
+            next_backup_notice_at: None,
         }
     }
 
@@ -141,12 +138,26 @@ impl Collection {
         })
     }
 
+    /// Returns whether members may be waiting to sign this validator's variant of the outcome of `step` (C4). A witness
+    /// whose position is not wide leaves that to the standing collectors.
+    pub fn collects_variant(&self, context: &Context, standing: &StandingCollectors, step: Step) -> bool {
+        let is_asked = self.is_wide || !self.outcomes.requesters.is_empty();
+        Step::VALUES.get(step as usize + 1).is_some_and(|next| {
+            standing.contains_peer(*next, &context.own_peer) || is_asked && self.is_target(standing, *next)
+        })
+    }
+
+    /// Returns whether so many members have named this validator as a source of `step` that a correct one has (C7).
+    fn is_proxy(&self, step: Step) -> bool {
+        self.outcomes.subscribers[step as usize].len() >= self.committee.get_weak_quorum()
+    }
+
     /// Returns the needed subjects that have had a quorum of signatures for their delay.
     pub fn poll_due_subjects(
         &mut self,
         context: &mut Context,
         standing: &StandingCollectors,
-        sources: &Sources,
+        (sources, subscriptions): (&Sources, &Subscriptions),
         progress: &impl Progress,
         is_lowest: bool,
     ) -> Vec<DueSubject> {
@@ -161,20 +172,29 @@ impl Collection {
         complete.sort_by_key(|(subject, _)| get_timeout_value(subject).map(Value::get_order));
         let poll_subject = |(subject, quorum_at): (Subject, Duration)| {
             let group = self.pool.iterate_groups().find(|group| group.subject == subject)?;
-            let wait =
-                Wait { collection: self, standing, sources, step: subject.get_step(), quorum_at, is_lowest };
-            let (signatures, promotion) = match (get_block_vote(&subject), wait.step) {
-                (Some(vote), _) => wait.poll_votes(context, vote, &group.signatures, has_timeouts),
+            let hedge = Hedge {
+                collection: self,
+                standing,
+                sources,
+                subscriptions,
+                step: subject.get_step(),
+                quorum_at,
+                is_lowest,
+            };
+            let (signatures, promotion) = match (get_block_vote(&subject), hedge.step) {
+                (Some(vote), _) => hedge.poll_votes(context, vote, &group.signatures, has_timeouts),
                 (None, Step::Vote) => {
                     let delay = context.config.hedging_delay * self.awaits_votes(&subject).into();
                     let is_due = poll_scaled_delay(context, Timer::Collection, quorum_at, delay);
                     (is_due.then(|| group.signatures.clone()), None)
                 }
-                (None, _) if wait.is_standing(context) => (Some(group.signatures.clone()), None),
+                (None, step) if hedge.is_standing(context) || self.is_proxy(step) => {
+                    (Some(group.signatures.clone()), None)
+                }
                 (None, _) => {
-                    let is_due = wait.poll_witness_delay(context);
+                    let is_due = hedge.poll_witness_delay(context);
                     // On busy hosts every collector is late, and each further one adds a signature per member.
-                    let is_promoted = is_due && !wait.has_new_neighbor(context);
+                    let is_promoted = is_due && !hedge.has_new_neighbor(context);
                     (
                         is_due.then(|| group.signatures.clone()),
                         is_promoted.then_some(Promotion::StandingCollector),
@@ -215,17 +235,18 @@ impl Collection {
 }
 
 /// The wait for another collector's outcome of `step`, since this validator has had a quorum at `quorum_at`.
-struct Wait<'a> {
+struct Hedge<'a> {
     collection: &'a Collection,
     standing: &'a StandingCollectors,
     sources: &'a Sources,
+    subscriptions: &'a Subscriptions,
     step: Step,
     quorum_at: Duration,
     /// Whether no lower height is open.
     is_lowest: bool,
 }
 
-impl Wait<'_> {
+impl Hedge<'_> {
     fn is_standing(&self, context: &Context) -> bool {
         self.standing.contains_peer(self.step, &context.own_peer)
     }
@@ -250,9 +271,7 @@ impl Wait<'_> {
         let Self { collection, standing, step, .. } = *self;
         let Some(own_index) = collection.own_index else { return false };
         // In a queue the other heights wait for the same collector, and one replacement serves them all.
-        // Dishonest members can hold every lease, and there is then no replacement.
-        let has_replacement = !(standing.is_full(step) && self.sources.is_wide(context));
-        let awaits_replacement = step != Step::Vote && has_replacement || is_overloaded(context);
+        let awaits_replacement = step != Step::Vote || is_overloaded(context);
         if !self.is_lowest && context.is_lagging() && awaits_replacement {
             return false;
         }
@@ -274,6 +293,14 @@ impl Wait<'_> {
         self.poll_turn(context, context.config.hedging_delay / divisor)
     }
 
+    /// Returns whether this validator has had the votes of exactly `q` members for a while, so that `height` has only one bitmap.
+    fn has_exact_quorum(&self, context: &Context, height: Height) -> bool {
+        let committee = &self.collection.committee;
+        let voters = self.subscriptions.iterate_sources(context, committee, height, Step::Vote);
+        self.standing.is_established(context, Step::Vote, &context.own_peer)
+            && voters.filter(|source| *source != Source::Unknown).count() == committee.get_quorum()
+    }
+
     /// Applies C5 and C6 to the `signatures` of a vote on a block. Returns those to combine now, and a promotion.
     fn poll_votes(
         &self,
@@ -285,6 +312,9 @@ impl Wait<'_> {
         let Self { collection, standing, .. } = *self;
         let has_proposer = collection.targets.get_proposer().is_some();
         let is_leader = collection.own_index == Some(collection.find_leader(standing));
+        if view == View(0) && self.has_exact_quorum(context, height) {
+            return (Some(signatures.to_vec()), None);
+        }
         let mut delay = if is_leader { Duration::ZERO } else { context.config.hedging_delay };
         if let Some(bitmap) = standing.find_fixed_bitmap(height).filter(|_| view == View(0)) {
             let fixed = Vec::from_iter(
@@ -301,7 +331,8 @@ impl Wait<'_> {
         };
         let promotion = if is_due {
             // Where a proposer leads, a vote quorum says nothing about the leader.
-            (!has_proposer && !standing.is_leader(context)).then_some(Promotion::Leader)
+            let may_lead = self.is_standing(context) || !self.has_new_neighbor(context);
+            (!has_proposer && may_lead && !standing.is_leader(context)).then_some(Promotion::Leader)
         } else {
             let is_witness = view == View(0) && !self.is_standing(context) && !self.has_neighbor(context);
             (is_witness && self.poll_witness_delay(context)).then_some(Promotion::StandingCollector)

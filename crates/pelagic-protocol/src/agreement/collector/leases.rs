@@ -68,6 +68,10 @@ impl Leases {
         }
     }
 
+    pub fn remove_lease(&mut self, peer: &PeerId) {
+        self.0.retain(|lease| lease.peer != *peer);
+    }
+
     /// Removes the leases that ended before `time`.
     pub fn remove_expired(&mut self, time: Duration) {
         self.0.retain(|lease| time <= lease.get_end());

@@ -3,23 +3,28 @@
 //! A threshold signature is the same whoever combines it, so each region has its own standing collector of each step.
 //! Only a vote quorum's bitmap is a choice, which is left to the leader. `docs/protocol/collectors.md` has the rules.
 
+mod budget;
 mod collection;
 mod combination;
 mod inspection;
 mod leadership;
 mod leases;
 mod outcomes;
+mod proxy;
 mod recipients;
+mod repair;
 mod retries;
 mod sources;
 mod standing;
 mod targets;
+mod timeouts;
 mod voters;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use budget::Budget;
 use collection::{Collection, DueSubject, Promotion, get_block_vote};
 use combination::Combination;
 use pelagic_types::bytes::Hash;
@@ -27,7 +32,9 @@ use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{PeerId, Position};
 use pelagic_types::message::{Announcement, Hint, MAX_SOURCE_COUNT, MemberSignature, Outcome, Subject};
 use pelagic_types::report::Step;
+use proxy::Proxy;
 use recipients::Subscriptions;
+use repair::Repair;
 use sources::Sources;
 use standing::{StandingCollectors, find_round_trip};
 use targets::Width;
@@ -45,8 +52,14 @@ pub(crate) struct Collector {
     collections: BTreeMap<Position, Collection>,
     standing: StandingCollectors,
     sources: Sources,
+    /// By step.
+    proxies: [Proxy; Step::COUNT],
     subscriptions: Subscriptions,
     combination: Combination,
+    repair: Repair,
+    timeout_budget: Budget,
+    widening_budget: Budget,
+    retry_budget: Budget,
     /// When a height last became final.
     finalized_at: Duration,
 }
@@ -80,10 +93,6 @@ impl Collector {
     pub fn close_positions(&mut self, context: &Context, is_open: impl Fn(&Position) -> bool) {
         let closed = self.collections.extract_if(.., |position, _| !is_open(position));
         if closed.filter(|(position, _)| matches!(position, Position::Height(_))).count() > 0 {
-            let Self { sources, standing, .. } = self;
-            sources.confirm_suspicion(context, |deliverer, step| {
-                deliverer.is_none_or(|peer| !standing.contains_peer(step, &peer))
-            });
             self.standing.remove_expired(std::mem::replace(&mut self.finalized_at, context.now));
         }
     }
@@ -105,8 +114,7 @@ impl Collector {
 
     /// Returns the collectors from which this validator expects the outcome of `step`. An empty list asks all (C3).
     pub fn list_sources(&self, context: &Context, position: Position, step: Step) -> Vec<u16> {
-        let collection =
-            self.collections.get(&position).filter(|collection| !self.is_wide(context, collection, step));
+        let collection = self.collections.get(&position).filter(|collection| !self.is_wide(collection, step));
         collection
             .map(|collection| self.select_sources(context, &collection.committee, step))
             .unwrap_or_default()
@@ -160,7 +168,7 @@ impl Collector {
         context: &mut Context,
         progress: &impl Progress,
     ) -> Option<(VerifiedOutcome, Option<Box<Hint>>)> {
-        let Self { collections, standing, sources, combination, .. } = self;
+        let Self { collections, standing, sources, subscriptions, combination, .. } = self;
         for (depth, collection) in collections.values_mut().enumerate() {
             if collection.own_index.is_none()
                 || collection.pool.count_senders() < collection.committee.get_quorum()
@@ -172,9 +180,13 @@ impl Collector {
             {
                 standing.review_voters(context, &collection.committee, height, &voters);
             }
-            for DueSubject { subject, signatures, promotion } in
-                collection.poll_due_subjects(context, standing, sources, progress, depth == 0)
-            {
+            for DueSubject { subject, signatures, promotion } in collection.poll_due_subjects(
+                context,
+                standing,
+                (sources, subscriptions),
+                progress,
+                depth == 0,
+            ) {
                 let (step, vote, committee) =
                     (subject.get_step(), get_block_vote(&subject), &collection.committee);
                 let Some(signatures) = signatures else {
@@ -210,26 +222,35 @@ impl Collector {
     }
 
     /// Returns whether `step` has all ranked collectors as targets (C7).
-    fn is_wide(&self, context: &Context, collection: &Collection, step: Step) -> bool {
-        collection.is_wide
-            || self.standing.iterate_indices(step, &collection.committee).next().is_none()
-            || self.sources.is_wide(context)
+    fn is_wide(&self, collection: &Collection, step: Step) -> bool {
+        collection.is_wide || self.standing.iterate_indices(step, &collection.committee).next().is_none()
     }
 
     fn list_step_targets(&self, context: &Context, collection: &Collection, step: Step) -> Vec<u16> {
-        let width = match self.is_wide(context, collection, step) {
+        let width = match self.is_wide(collection, step) {
             true => Width::Wide,
             false if context.is_lagging() => Width::Narrow,
             false => Width::Normal,
         };
-        collection.list_targets(&self.standing, step, width)
+        let mut targets = collection.list_targets(&self.standing, step, width);
+        // This validator may be the others' proxy, and then needs its own signature.
+        let proxy = self.find_proxy(context, &collection.committee, step);
+        for index in proxy.into_iter().chain(proxy.and(collection.own_index)) {
+            targets.extend((!targets.contains(&index)).then_some(index));
+        }
+        targets
     }
 
-    /// Returns the standing collector of `step` that delivered the last outcome, and the nearest one if that is another.
+    fn find_proxy(&self, context: &Context, committee: &Committee, step: Step) -> Option<u16> {
+        committee.find_index(&self.proxies[step as usize].find_peer(context.now)?)
+    }
+
+    /// Returns the standing collector of `step` that delivered the last outcome, and then the proxy or the nearest one.
     fn select_sources(&self, context: &Context, committee: &Committee, step: Step) -> Vec<u16> {
         let deliverer =
             self.sources.get_deliverer(step).filter(|peer| self.standing.contains_peer(step, peer));
-        if deliverer.is_none() && self.sources.is_cautious(context) {
+        let proxy = self.find_proxy(context, committee, step);
+        if proxy.is_none() && self.sources.has_lost_deliverer(step) {
             return Vec::new();
         }
         let mut others = Vec::from_iter(self.standing.iterate_indices(step, committee));
@@ -242,6 +263,10 @@ impl Collector {
         let mut sources = Vec::from_iter(deliverer.and_then(|peer| committee.find_index(&peer)));
         for index in others.into_iter().take(count) {
             sources.extend((!sources.contains(&index) && sources.len() < MAX_SOURCE_COUNT).then_some(index));
+        }
+        if let Some(proxy) = proxy.filter(|proxy| !sources.contains(proxy)) {
+            sources.truncate(1);
+            sources.push(proxy);
         }
         sources
     }

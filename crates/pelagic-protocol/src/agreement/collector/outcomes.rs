@@ -1,6 +1,5 @@
 //! Passes outcomes on to the members that expect them from this validator, and notes who delivers its own (C3).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pelagic_types::identifiers::{PeerId, Position};
@@ -8,11 +7,15 @@ use pelagic_types::message::{AgreementMessage, Hint, Outcome};
 use pelagic_types::report::Step;
 
 use super::Collector;
-use super::recipients::{Broadcast, Source};
-use super::sources::Suspicion;
+use super::recipients::{Broadcast, Source, count_subscribers};
 use super::standing::find_round_trip;
 use super::targets::Width;
 use crate::context::Context;
+
+/// Returns whether `peer` has stopped answering probes.
+fn is_absent(context: &Context, peer: &PeerId) -> bool {
+    context.find_base_round_trip(peer).is_some() && !context.is_responsive(peer)
+}
 
 impl Collector {
     /// Takes in the `sources` that member `sender` has named with a signature of `step`. If the outcome has left without
@@ -27,7 +30,7 @@ impl Collector {
     ) {
         let Some(collection) = self.collections.get_mut(&position) else { return };
         let Position::Height(height) = position else { return };
-        self.subscriptions.record_sources(&collection.committee, height, step, sender, sources);
+        self.subscriptions.record_sources(context.now, &collection.committee, height, step, sender, sources);
         let broadcast = if sources.is_empty() {
             // A random recipient of a retry only answers it.
             if !collection.is_target(&self.standing, step) {
@@ -38,6 +41,7 @@ impl Collector {
             newest.and_then(|(newest_step, broadcast)| (newest_step >= step).then_some(broadcast))
         } else {
             let is_named = collection.own_index.is_some_and(|index| sources.contains(&index));
+            collection.outcomes.subscribers[step as usize].extend(is_named.then_some(sender));
             collection.outcomes.broadcasts[step as usize].as_mut().filter(|_| is_named)
         };
         if let Some(broadcast) = broadcast {
@@ -49,16 +53,11 @@ impl Collector {
     pub fn broadcast_outcome(&mut self, context: &mut Context, outcome: Outcome, hint: Option<Box<Hint>>) {
         let (position, step, is_final) = (outcome.get_position(), outcome.get_step(), outcome.is_final());
         let Some(collection) = self.collections.get_mut(&position) else { return };
-        if let Some((awaited_step, signed_at)) =
-            collection.awaited_step.take_if(|(awaited, _)| *awaited <= step)
-            && awaited_step == step
+        if let Some(awaited) = collection.awaited.take_if(|awaited| awaited.step <= step)
+            && awaited.step == step
         {
-            self.sources.record_duration(context, step, context.now - signed_at);
+            self.sources.record_duration(context, step, context.now - awaited.signed_at);
         }
-        // A later outcome ends a stall or a queue, and says nothing about the sources.
-        let max_delay = 2 * context.config.max_round_trip;
-        collection.has_followed_timeout =
-            collection.timed_out_at.take().is_some_and(|time| context.now <= time + max_delay);
         collection.is_wide &= collection.is_public || !context.is_lagging();
         let is_standing = self.standing.contains_peer(step, &context.own_peer);
         let is_for_all = std::mem::take(&mut collection.outcomes.is_rescue)
@@ -75,12 +74,7 @@ impl Collector {
                 }
                 Position::Entry(_) => vec![Source::Everyone; committee.get_size().into()],
             };
-            let mut subscriber_counts = BTreeMap::new();
-            for source in &sources {
-                if let Source::Members([first, _]) = source {
-                    *subscriber_counts.entry(*first).or_default() += 1;
-                }
-            }
+            let subscriber_counts = count_subscribers(sources.iter());
             let collectors = self.standing.iterate_indices(step, committee);
             let main_source = collectors.max_by_key(|index| (subscriber_counts.get(index).copied(), *index));
             let serves_others = is_for_all || main_source == Some(own_index);
@@ -89,6 +83,8 @@ impl Collector {
                 let indices = (own_index..committee.get_size()).chain(0..own_index);
                 Vec::from_iter(indices.filter(|index| is_selected(&sources[usize::from(*index)])))
             };
+            let mut others = list_members(&|source| serves_others && *source == Source::Unknown);
+            others.retain(|index| !is_absent(context, &committee.get_peer(*index)));
             let width = if context.is_lagging() { Width::Narrow } else { Width::Normal };
             let recipients = [
                 if is_standing || is_for_all {
@@ -99,14 +95,14 @@ impl Collector {
                 list_members(
                     &|source| matches!(source, Source::Members(named) if named.contains(&own_index)),
                 ),
+                collection.outcomes.subscribers[step as usize].iter().copied().collect(),
                 collection.outcomes.requesters.iter().copied().collect(),
                 list_members(&|source| match source {
                     Source::Members(_) => is_for_all,
                     Source::Everyone => is_for_all || is_standing,
                     Source::Unknown => false,
                 }),
-                // Most of these are absent.
-                list_members(&|source| serves_others && *source == Source::Unknown),
+                others,
             ];
             let peers =
                 if is_final && (is_standing || is_for_all) { &context.admitted_peers[..] } else { &[] };
@@ -114,7 +110,7 @@ impl Collector {
                 Vec::from_iter(peers.iter().copied().filter(|peer| committee.find_index(peer).is_none()));
             broadcast.send_outcome(context, committee, recipients.into_iter().flatten(), joiners);
             if matches!(position, Position::Height(_)) {
-                self.standing.renew_lease(context, step, committee, &subscriber_counts);
+                self.standing.review_lease(context, step, committee, &sources);
             }
         }
         collection.outcomes.broadcasts[step as usize] = Some(broadcast);
@@ -124,12 +120,12 @@ impl Collector {
         }
     }
 
-    /// As a collector, sends the newest and all later outcomes of `position` to every member (C4).
+    /// As a collector of the next step, or of a public position, sends the newest outcome of `position` to every member (C4).
     pub fn include_all_members(&mut self, context: &mut Context, position: Position) {
         let Some(collection) = self.collections.get_mut(&position) else { return };
-        collection.is_public = true;
         if let Some((step, Broadcast { is_public: false, .. })) = collection.outcomes.find_newest_mut()
-            && collection.is_relay(context, &self.standing, step)
+            && (collection.collects_variant(context, &self.standing, step)
+                || collection.is_public && collection.is_relay(context, &self.standing, step))
             && let Some(broadcast) = &mut collection.outcomes.broadcasts[step as usize]
         {
             broadcast.is_public = true;
@@ -139,26 +135,18 @@ impl Collector {
 
     /// Records that `sender`, perhaps this validator, has supplied the first outcome of `step` at `position`.
     pub fn record_first_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
-        let Some(collection) =
-            self.collections.get_mut(&position).filter(|_| matches!(position, Position::Height(_)))
-        else {
+        if !matches!(position, Position::Height(_)) || !self.collections.contains_key(&position) {
             return;
-        };
-        if !collection.has_followed_timeout {
-            self.sources.record_progress(context.now, step);
-        } else {
-            self.sources.record_answer(context.now);
-            let committee = collection.committee.clone();
-            let sources = self.select_sources(context, &committee, step);
-            let is_other = !sources.iter().any(|index| committee.get_peer(*index) == sender);
-            let lacks_lease = self.standing.is_full(step) && !self.standing.contains_peer(step, &sender);
-            if is_other && !sources.is_empty() || lacks_lease {
-                let sources = sources.into_iter().map(|index| committee.get_peer(index)).collect();
-                self.sources.suspect_sources(context, Suspicion { step, sources, since: context.now });
+        }
+        for (higher, collection) in self.collections.range_mut(position..) {
+            if let Some(awaited) = collection.awaited.as_mut().filter(|awaited| awaited.step == step)
+                && !self.sources.has_delivered_above(step, *higher)
+            {
+                awaited.progress_at = context.now;
             }
         }
+        self.proxies[step as usize].record_copy(context, position, sender, true);
         self.standing.record_delivery(context.now, step, &sender);
-        self.sources.record_copy(step, &sender);
         self.sources.set_deliverer(step, sender);
         self.sources.set_delivery(step, position, context.now);
     }
@@ -167,7 +155,7 @@ impl Collector {
     /// is farther and hardly earlier.
     pub fn record_further_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
         self.standing.record_delivery(context.now, step, &sender);
-        self.sources.record_copy(step, &sender);
+        self.proxies[step as usize].record_copy(context, position, sender, false);
         let Some(deliverer) = self.sources.get_deliverer(step) else { return };
         let Some(delivered_at) = self.sources.find_delivery_time(step, position) else { return };
         let measure_round_trip = |peer| find_round_trip(context, peer).unwrap_or(Duration::MAX);

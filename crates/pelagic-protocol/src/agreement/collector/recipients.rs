@@ -1,6 +1,7 @@
 //! Which members get an outcome from this collector: those that name it as a source (C3).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
@@ -11,12 +12,16 @@ use pelagic_types::statement::{build_bitmap, contains_index};
 
 use crate::context::Context;
 
+/// The member indices of the sources that a signature names. A single one is repeated.
+pub(super) type NamedSources = [u16; MAX_SOURCE_COUNT];
+
 /// The sources that a member named with its newest signature of a step.
 #[derive(Clone, Copy)]
 struct Subscription {
     height: Height,
+    received_at: Duration,
     /// `None` asks every collector.
-    sources: Option<[u16; MAX_SOURCE_COUNT]>,
+    sources: Option<NamedSources>,
 }
 
 /// What the members of one committee have named. It outlasts a height, since a quorum forms before all have signed.
@@ -34,7 +39,7 @@ pub(super) enum Source {
     Unknown,
     Everyone,
     /// The first one delivered its last outcome.
-    Members([u16; MAX_SOURCE_COUNT]),
+    Members(NamedSources),
 }
 
 /// The first outcome of a step, with the members that this validator has sent it to.
@@ -50,14 +55,50 @@ pub(super) struct Broadcast {
 #[derive(Default)]
 pub(super) struct Outcomes {
     pub broadcasts: [Option<Broadcast>; Step::COUNT],
+    /// By step, who has named this validator here. A later signature may have named others.
+    pub subscribers: [BTreeSet<u16>; Step::COUNT],
     pub requesters: BTreeSet<u16>,
     /// Whether this validator has just combined an outcome for a late collector, and so sends it to everyone.
     pub is_rescue: bool,
 }
 
+/// Returns the first and the last of `sources`, or `None` for an empty list.
+pub(super) fn pack_sources(sources: &[u16]) -> Option<NamedSources> {
+    Some([*sources.first()?, *sources.last()?])
+}
+
+/// Returns, by the index of a collector, how many of `sources` got their last outcome from it.
+pub(super) fn count_subscribers<'a>(sources: impl Iterator<Item = &'a Source>) -> BTreeMap<u16, usize> {
+    let mut counts = BTreeMap::new();
+    for source in sources {
+        if let Source::Members([first, _]) = source {
+            *counts.entry(*first).or_default() += 1;
+        }
+    }
+    counts
+}
+
+impl Source {
+    /// Returns whether the member relies on the collector `index`.
+    pub fn starts_with(self, index: Option<u16>) -> bool {
+        match self {
+            Self::Unknown => false,
+            Self::Everyone => true,
+            Self::Members([first, _]) => Some(first) == index,
+        }
+    }
+}
+
 impl Subscriptions {
+    /// Returns the highest height for which `member` has sent a signature of `step`, and when.
+    pub fn find_newest_signature(&self, member: u16, step: Step) -> Option<(Height, Duration)> {
+        let subscription = self.members.get(usize::from(member))?[step as usize]?;
+        Some((subscription.height, subscription.received_at))
+    }
+
     pub fn record_sources(
         &mut self,
+        now: Duration,
         committee: &Committee,
         height: Height,
         step: Step,
@@ -70,8 +111,7 @@ impl Subscriptions {
         }
         let subscription = &mut self.members[usize::from(member)][step as usize];
         if subscription.is_none_or(|known| known.height <= height) {
-            let sources = sources.first().zip(sources.last()).map(|(first, last)| [*first, *last]);
-            *subscription = Some(Subscription { height, sources });
+            *subscription = Some(Subscription { height, received_at: now, sources: pack_sources(sources) });
         }
     }
 
@@ -159,7 +199,14 @@ mod tests {
         let mut subscriptions = Subscriptions::default();
         for (height, member, sources) in [(100, 0, &[2][..]), (99, 0, &[3]), (100, 1, &[]), (50, 2, &[1, 0])]
         {
-            subscriptions.record_sources(committee, Height(height), Step::Sign, member, sources);
+            subscriptions.record_sources(
+                Duration::ZERO,
+                committee,
+                Height(height),
+                Step::Sign,
+                member,
+                sources,
+            );
         }
         let list_sources =
             |step| Vec::from_iter(subscriptions.iterate_sources(&context, committee, Height(101), step));

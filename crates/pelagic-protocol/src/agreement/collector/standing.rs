@@ -10,6 +10,7 @@ use pelagic_types::report::Step;
 
 use super::leadership::Leadership;
 use super::leases::{Leases, MIN_LEASE_DURATION};
+use super::recipients::{Source, count_subscribers};
 use super::voters::VoterSelection;
 use crate::agreement::overload::is_overloaded;
 use crate::context::Context;
@@ -26,6 +27,13 @@ pub(super) struct StandingCollectors {
     leadership: Leadership,
     voter_selection: VoterSelection,
     next_distance_at: Duration,
+    /// By step, since when this validator's lease has not been needed.
+    redundant_since: [Option<Duration>; Step::COUNT],
+}
+
+/// Returns the time in which the members' signatures and sources follow a change of collectors.
+fn get_settling_time(context: &Context) -> Duration {
+    context.config.max_round_trip * 4
 }
 
 /// Returns the round trip to `peer`, if it was ever sampled.
@@ -64,7 +72,10 @@ impl StandingCollectors {
         }
         let is_leader = step == Step::Vote && self.leadership.get_leader() == Some(sender);
         let duration = Duration::from_millis(lease_ms.into());
-        self.leases[step as usize].insert_lease(context.now, sender, duration, is_leader);
+        match lease_ms {
+            0 => self.leases[step as usize].remove_lease(&sender),
+            _ => self.leases[step as usize].insert_lease(context.now, sender, duration, is_leader),
+        }
     }
 
     /// Records that `sender` has sent an outcome of `step`.
@@ -101,6 +112,12 @@ impl StandingCollectors {
         self.leases[step as usize].find_lease(peer).is_some()
     }
 
+    /// Returns whether `peer` has collected `step` for longer than any timeout, so that it replaces no failed collector.
+    pub fn is_established(&self, context: &Context, step: Step, peer: &PeerId) -> bool {
+        let lease = self.leases[step as usize].find_lease(peer);
+        lease.is_some_and(|lease| context.now >= lease.started_at + get_settling_time(context))
+    }
+
     /// Returns whether no further member can become a standing collector of `step`.
     pub fn is_full(&self, step: Step) -> bool {
         self.leases[step as usize].is_full()
@@ -131,33 +148,61 @@ impl StandingCollectors {
         self.announce_lease(context, Step::Vote, MIN_LEASE_DURATION);
     }
 
-    /// Renews this validator's lease of `step` when that is due, if it leads or no other collector makes it redundant.
-    /// `subscriber_counts` has, by member index, how many members got their last outcome from that collector.
-    pub fn renew_lease(
+    /// Renews this validator's lease of `step` when that is due, or ends it if it has been redundant for a while.
+    /// `sources` has those of each member.
+    pub fn review_lease(
         &mut self,
         context: &mut Context,
         step: Step,
         committee: &Committee,
-        subscriber_counts: &BTreeMap<u16, usize>,
+        sources: &[Source],
     ) {
-        let leases = &self.leases[step as usize];
-        let Some(own_lease) = leases.find_lease(&context.own_peer) else { return };
-        let Some(duration) = own_lease.find_renewal(context.now) else { return };
+        let Some(own_lease) = self.leases[step as usize].find_lease(&context.own_peer).copied() else {
+            return;
+        };
+        if self.is_needed(context, step, committee, sources) {
+            self.redundant_since[step as usize] = None;
+            if let Some(duration) = own_lease.find_renewal(context.now) {
+                self.announce_lease(context, step, duration);
+            }
+        } else if context.now
+            >= *self.redundant_since[step as usize].get_or_insert(context.now) + get_settling_time(context)
+        {
+            self.leases[step as usize].remove_lease(&context.own_peer);
+            let announcement = Announcement { step, lease_ms: 0, lead: None };
+            context.send_message(context.admitted_peers.to_vec(), Message::Announcement(announcement));
+        }
+    }
+
+    /// Returns whether this validator leads, or is the collector of `step` that most members near it rely on.
+    fn is_needed(&self, context: &Context, step: Step, committee: &Committee, sources: &[Source]) -> bool {
         let is_leader = |peer: &PeerId| step == Step::Vote && self.leadership.get_leader() == Some(*peer);
-        let is_used = |peer: &PeerId| {
-            let count = committee.find_index(peer).and_then(|index| subscriber_counts.get(&index));
-            count.is_some_and(|count| *count > committee.get_members().len() / MEMBERS_PER_SUBSCRIBER)
+        if is_leader(&context.own_peer) {
+            return true;
+        }
+        let find_count = |counts: &BTreeMap<u16, usize>, peer: &PeerId| {
+            committee.find_index(peer).and_then(|index| counts.get(&index).copied()).unwrap_or(0)
         };
         // Every further collector lengthens a queue.
         let is_queued = context.is_lagging() && is_overloaded(context);
-        let active = leases
+        let is_near = |peer: &PeerId| is_queued || !is_distant(context, peer);
+        let (counts, min_count) = (count_subscribers(sources.iter()), sources.len() / MEMBERS_PER_SUBSCRIBER);
+        let max_silence = get_settling_time(context) + context.genesis.schedule.round_interval;
+        let active = self.leases[step as usize]
             .iterate_leases()
-            .filter(|lease| *lease == own_lease || lease.delivered_at > own_lease.announced_at);
-        let neighbors = active.map(|lease| lease.peer).filter(|peer| is_queued || !is_distant(context, peer));
-        let preferred = neighbors.filter(is_used).min_by_key(|peer| (!is_leader(peer), *peer));
-        if is_leader(&context.own_peer) || preferred == Some(context.own_peer) {
-            self.announce_lease(context, step, duration);
+            .filter(|lease| lease.peer == context.own_peer || context.now < lease.delivered_at + max_silence);
+        let rivals = Vec::from_iter(
+            active
+                .map(|lease| lease.peer)
+                .filter(|peer| is_near(peer) && find_count(&counts, peer) > min_count),
+        );
+        if rivals.len() < 2 {
+            return rivals == [context.own_peer];
         }
+        let near = committee.iterate_peers().zip(sources).filter(|(peer, _)| is_near(peer));
+        let counts = count_subscribers(near.map(|(_, source)| source));
+        rivals.into_iter().max_by_key(|peer| (is_leader(peer), find_count(&counts, peer), *peer))
+            == Some(context.own_peer)
     }
 
     /// Sends `peer` this validator's announcements again.
@@ -206,6 +251,7 @@ impl StandingCollectors {
 
     fn announce_lease(&mut self, context: &mut Context, step: Step, duration: Duration) {
         let is_leader = step == Step::Vote && self.is_leader(context);
+        self.redundant_since[step as usize] = None;
         self.leases[step as usize].insert_lease(context.now, context.own_peer, duration, is_leader);
         self.send_announcement(context, step, context.admitted_peers.to_vec());
     }
@@ -213,7 +259,7 @@ impl StandingCollectors {
     /// Sends `recipients` the rest of this validator's lease of `step`, if it has one.
     fn send_announcement(&self, context: &mut Context, step: Step, mut recipients: Vec<PeerId>) {
         let Some(lease) = self.leases[step as usize].find_lease(&context.own_peer) else { return };
-        let lease_ms = lease.get_end().saturating_sub(context.now).as_millis() as u32;
+        let lease_ms = lease.get_end().saturating_sub(context.now).as_millis().max(1) as u32;
         let lead =
             self.leadership.get_lead().filter(|_| step == Step::Vote && self.is_leader(context)).cloned();
         recipients.retain(|peer| *peer != context.own_peer);

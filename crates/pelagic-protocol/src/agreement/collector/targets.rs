@@ -2,15 +2,19 @@
 //! and the reserves.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::Position;
 use pelagic_types::misbehavior::Misbehavior;
-use pelagic_types::ranking::{list_best_ranks, list_witness_ranks};
+use pelagic_types::ranking::{find_witness_rank, list_best_ranks};
 use pelagic_types::report::Step;
 use pelagic_types::statement::{Claim, Ticket};
 
 use crate::context::Context;
+
+/// This many backups, and all that a position has, almost surely include a correct one.
+const MIN_WAITING_BACKUP_COUNT: usize = 3;
 
 /// Which of a position's collectors get a member's signatures, besides the standing ones and the proposers (C1).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +33,10 @@ pub(super) struct Targets {
     collectors: Vec<u16>,
     /// How many of `collectors` are ranked.
     ranked_count: usize,
+    /// By step, the rank of its witness.
+    witness_ranks: [Option<usize>; Step::COUNT],
+    /// By backup, of which step it last said that it lacks signatures, and when.
+    waits: BTreeMap<u16, (Step, Duration)>,
     /// The first `f + 1` ranks, once the backups have failed too (C8).
     reserves: Vec<u16>,
     /// The proposers that this validator has followed, the current one first.
@@ -40,13 +48,17 @@ pub(super) struct Targets {
 }
 
 impl Targets {
-    pub fn new(position: Position, committee: &Committee, collector_count: usize) -> Self {
+    pub fn new(context: &Context, position: Position, committee: &Committee) -> Self {
+        let (collector_count, round_interval) =
+            (context.config.collector_count, context.genesis.schedule.round_interval);
         let collectors =
             list_best_ranks(&committee.get_root(), position, committee.get_size(), collector_count);
         Self {
             position,
             ranked_count: collectors.len(),
             collectors,
+            witness_ranks: Step::VALUES.map(|step| find_witness_rank(position, step, round_interval)),
+            waits: BTreeMap::new(),
             reserves: Vec::new(),
             proposers: Vec::new(),
             draw_count: 0,
@@ -72,7 +84,7 @@ impl Targets {
 
     /// Returns the targets of `step` at `width`, perhaps with repetitions.
     pub fn iterate_targets(&self, step: Step, width: Width) -> impl Iterator<Item = u16> {
-        let ranks = list_witness_ranks(step).filter(move |_| width >= Width::Normal);
+        let ranks = self.witness_ranks[step as usize].filter(|_| width >= Width::Normal);
         let witnesses = ranks.map(|rank| &self.collectors[rank % self.ranked_count]);
         let others = self.collectors.iter().chain(&self.reserves).filter(move |_| width == Width::Wide);
         self.proposers.iter().chain(witnesses).chain(others).copied()
@@ -84,6 +96,26 @@ impl Targets {
             let (root, size) = (committee.get_root(), committee.get_size());
             self.reserves = list_best_ranks(&root, self.position, size, committee.get_weak_quorum());
         }
+    }
+
+    /// Records that member `sender` lacks signatures of `step`, if it is a backup.
+    pub fn record_wait(&mut self, now: Duration, sender: u16, step: Step) {
+        if self.collectors[self.ranked_count..].contains(&sender) {
+            self.waits.insert(sender, (step, now));
+        }
+    }
+
+    /// Returns the time since which every backup has said that it lacks signatures of `step`.
+    pub fn find_common_wait_time(&self, step: Step) -> Option<Duration> {
+        let backups = &self.collectors[self.ranked_count..];
+        let find_time =
+            |index| self.waits.get(index).filter(|(other, _)| *other == step).map(|(_, time)| *time);
+        backups.iter().map(find_time).min().filter(|_| backups.len() >= MIN_WAITING_BACKUP_COUNT)?
+    }
+
+    /// Returns the ranked collectors, and then the backups.
+    pub fn iterate_collectors(&self) -> impl Iterator<Item = u16> {
+        self.collectors.iter().copied()
     }
 
     pub fn find_rank(&self, index: u16) -> Option<usize> {
@@ -131,7 +163,9 @@ mod tests {
 
     #[test]
     fn draws_become_rarer_with_each_attempt() {
-        let mut targets = Targets::new(Position::Height(Height(1)), &Fixture::new(7).genesis.committee, 3);
+        let fixture = Fixture::new(7);
+        let mut targets =
+            Targets::new(&fixture.create_context(0), Position::Height(Height(1)), &fixture.genesis.committee);
         let attempts: Vec<u32> = (0..20).filter(|attempt| targets.start_draw(*attempt).is_some()).collect();
         assert_eq!(attempts, [1, 2, 4, 8, 16]);
     }

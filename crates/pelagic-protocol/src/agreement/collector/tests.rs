@@ -176,8 +176,8 @@ fn step_has_its_standing_collectors_and_witnesses_until_its_timeout() {
     harness.add_collector(4, Step::Sign, 1, None);
     let members = Vec::from_iter((0..7).map(|rank| harness.find_member(rank)));
     let Harness { context, collector, .. } = &mut harness;
-    collector.record_own_signature(context, POSITION, Step::Sign);
-    assert_eq!(collector.list_targets(context, POSITION, Step::Sign), [5, 4, 2].map(|rank| members[rank]));
+    collector.record_own_signature(context, POSITION, Step::Sign, &[members[4]]);
+    assert_eq!(collector.list_targets(context, POSITION, Step::Sign), [5, 4, 1].map(|rank| members[rank]));
     assert_eq!(collector.list_sources(context, POSITION, Step::Sign), [members[4]]);
     let timeout_ms = (0..1000).find(|now_ms| {
         context.now = Duration::from_millis(*now_ms);
@@ -186,7 +186,7 @@ fn step_has_its_standing_collectors_and_witnesses_until_its_timeout() {
     assert_eq!(timeout_ms, Some(375));
     assert_eq!(
         collector.list_targets(context, POSITION, Step::Sign),
-        [5, 4, 2, 0, 1, 3].map(|rank| members[rank])
+        [5, 4, 1, 0, 2, 3].map(|rank| members[rank])
     );
     assert!(collector.list_sources(context, POSITION, Step::Sign).is_empty());
 }

@@ -1,0 +1,166 @@
+//! What a standing collector does while it lacks signatures (C12). Only it knows whose they are, so it asks those
+//! members, and tells the others that more collectors would not help.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pelagic_types::identifiers::{Height, PeerId, Position};
+use pelagic_types::message::{Message, Wait};
+use pelagic_types::report::Step;
+
+use super::budget::{Budget, REQUEST_LIMIT};
+use super::collection::Collection;
+use super::recipients::Source;
+use super::{Collector, timeouts::AwaitedOutcome};
+use crate::agreement::overload::{has_long_queue, poll_scaled_delay};
+use crate::context::Context;
+use crate::timer::Timer;
+
+/// After this many times `max_round_trip` without progress, the members' retries take over.
+const MAX_WAIT_ROUND_TRIP_COUNT: u32 = 12;
+/// How often a collector asks for the signatures of one step of a height.
+const MAX_REQUEST_COUNT: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Repair {
+    /// By step, when the next notice may leave.
+    next_notice_times: [Duration; Step::COUNT],
+    /// The requests of each collector that has recently sent one.
+    budgets: BTreeMap<PeerId, Budget>,
+}
+
+/// Returns the time between two notices. A member's timeout survives the loss of one.
+fn get_notice_interval(context: &Context) -> Duration {
+    context.config.max_round_trip * 2 / 5
+}
+
+/// Returns which members have sent a signature of `step`, by index, unless they are a quorum.
+fn find_partial_signers(collection: &Collection, step: Step) -> Option<Vec<bool>> {
+    let mut has_signed = vec![false; collection.committee.get_size().into()];
+    let groups = collection.pool.iterate_groups().filter(|group| group.subject.get_step() == step);
+    groups.flat_map(|group| &group.signatures).for_each(|(index, _)| has_signed[usize::from(*index)] = true);
+    let signer_count = has_signed.iter().filter(|has_signed| **has_signed).count();
+    (signer_count < collection.committee.get_quorum()).then_some(has_signed)
+}
+
+/// As a backup that has had time to get every signature, tells the signers that it lacks a quorum (C8).
+fn send_backup_notice(context: &mut Context, collection: &mut Collection) {
+    let max_round_trip = context.config.max_round_trip;
+    if let (Position::Height(height), Some(awaited)) = (collection.position, collection.awaited)
+        && let Some(next_notice_at) = &mut collection.next_backup_notice_at
+        && context.now <= awaited.signed_at + max_round_trip * MAX_WAIT_ROUND_TRIP_COUNT
+        && context.poll_deadline(Timer::Collection, awaited.signed_at + max_round_trip)
+        && context.poll_interval(Timer::Collection, next_notice_at, max_round_trip * 3 / 2)
+        && let Some(has_signed) = find_partial_signers(collection, awaited.step)
+    {
+        let signers =
+            collection.committee.iterate_peers().zip(has_signed).filter(|(_, has_signed)| *has_signed);
+        let wait = Wait { height, step: awaited.step, is_request: false };
+        context.send_message(signers.map(|(peer, _)| peer), Message::Wait(wait));
+    }
+}
+
+impl Collector {
+    /// Sends the notices and requests that are due.
+    pub fn repair_steps(&mut self, context: &mut Context) {
+        self.collections.values_mut().for_each(|collection| send_backup_notice(context, collection));
+        let steps = Step::VALUES.map(|step| self.standing.contains_peer(step, &context.own_peer));
+        let awaited = Vec::from_iter(self.collections.iter().filter_map(|(position, collection)| {
+            let Position::Height(height) = position else { return None };
+            Some((*height, collection.awaited.filter(|awaited| steps[awaited.step as usize])?))
+        }));
+        // No outcome times out in such a queue, and a missing signature is probably in it.
+        if !awaited.is_empty() && has_long_queue(context) {
+            return;
+        }
+        // By step, whether no lower height awaits it.
+        let mut is_first = [true; Step::COUNT];
+        for (height, awaited) in awaited {
+            let is_first = std::mem::take(&mut is_first[awaited.step as usize]);
+            let delay = self.sources.compute_repair_delay(context, awaited.step);
+            let end = awaited.progress_at + context.config.max_round_trip * MAX_WAIT_ROUND_TRIP_COUNT;
+            if context.now > end || !poll_scaled_delay(context, Timer::Collection, awaited.signed_at, delay) {
+                continue;
+            }
+            if is_first && poll_scaled_delay(context, Timer::Collection, awaited.progress_at, delay) {
+                self.send_notice(context, height, awaited.step);
+            }
+            self.request_signatures(context, height, awaited, is_first);
+        }
+    }
+
+    /// Returns whether this validator repeats its signature for the collector `sender`.
+    pub fn admit_request(&mut self, context: &mut Context, sender: PeerId, step: Step) -> bool {
+        self.repair.budgets.retain(|_, budget| !budget.is_unused(context.now));
+        self.standing.contains_peer(step, &sender)
+            && self.repair.budgets.entry(sender).or_default().poll_unit(context, REQUEST_LIMIT)
+    }
+
+    /// Tells the members that await `step` of `height` from this validator that it lacks signatures.
+    fn send_notice(&mut self, context: &mut Context, height: Height, step: Step) {
+        let collection = &self.collections[&Position::Height(height)];
+        let (next_notice_at, interval) =
+            (&mut self.repair.next_notice_times[step as usize], get_notice_interval(context));
+        if context.poll_interval(Timer::Collection, next_notice_at, interval)
+            && let Some(has_signed) = find_partial_signers(collection, step)
+        {
+            let committee = &collection.committee;
+            let sources = self.subscriptions.iterate_sources(context, committee, height, step);
+            let subscribers = (0..).zip(sources).filter(|(index, source)| {
+                has_signed[usize::from(*index)] && source.starts_with(collection.own_index)
+            });
+            let recipients = Vec::from_iter(subscribers.map(|(index, _)| committee.get_peer(index)));
+            context.send_message(recipients, Message::Wait(Wait { height, step, is_request: false }));
+        }
+    }
+
+    /// Asks for the missing signatures of those members that have signed a higher height. A silent member is probably only
+    /// slow, and is asked only for its next height, or if `height` `is_first` of its step.
+    fn request_signatures(
+        &mut self,
+        context: &mut Context,
+        height: Height,
+        awaited: AwaitedOutcome,
+        is_first: bool,
+    ) {
+        let Some(collection) = self.collections.get_mut(&Position::Height(height)) else { return };
+        let AwaitedOutcome { step, requests: (count, requested_at), .. } = awaited;
+        let interval = get_notice_interval(context) * (1 << count.min(MAX_REQUEST_COUNT)) / 2;
+        if count >= MAX_REQUEST_COUNT
+            || !poll_scaled_delay(context, Timer::Collection, requested_at, interval)
+        {
+            return;
+        }
+        let Some(has_signed) = find_partial_signers(collection, step) else { return };
+        let committee = collection.committee.clone();
+        let sources = self.subscriptions.iterate_sources(context, &committee, height, step);
+        let delay = self.sources.compute_repair_delay(context, step);
+        let is_overdue = |(signed_height, received_at): (Height, Duration)| {
+            signed_height > height
+                || (is_first || signed_height + 1 == height) && context.now >= received_at + delay
+        };
+        let missing = Vec::from_iter((0..).zip(sources).filter(|(index, source)| {
+            !has_signed[usize::from(*index)]
+                && *source != Source::Unknown
+                && self.subscriptions.find_newest_signature(*index, step).is_some_and(is_overdue)
+        }));
+        let requests = (count + u32::from(!missing.is_empty()), context.now);
+        collection.awaited = Some(AwaitedOutcome { requests, ..awaited });
+        context.set_timer(Timer::Collection, context.now + interval);
+        if missing.is_empty() {
+            return;
+        }
+        // A member that has lost the preceding outcome cannot sign. Its own source supplies that first.
+        let preceding = collection.outcomes.broadcasts[..step as usize].last().and_then(Option::as_ref);
+        if let Some(broadcast) = preceding {
+            let uninformed =
+                missing.iter().filter(|(_, source)| count > 0 || source.starts_with(collection.own_index));
+            context.send_message(
+                uninformed.map(|(index, _)| committee.get_peer(*index)),
+                broadcast.message.clone(),
+            );
+        }
+        let recipients = missing.iter().map(|(index, _)| committee.get_peer(*index));
+        context.send_message(recipients, Message::Wait(Wait { height, step, is_request: true }));
+    }
+}
