@@ -16,6 +16,7 @@ use crate::registrations::{ConflictingRegistrations, RefreshRequests};
 use crate::replies::{FalseStatus, UselessReplies};
 use crate::segments::ForgedSegments;
 use crate::signatures::{BadSignatures, DoubleVotes, FalseAcknowledgements, OldShares};
+use crate::stalling::StallingCollector;
 use crate::strategy::Strategy;
 use crate::tallies::FalseTallies;
 use crate::views::{DeadlockTarget, FalseDeadlocks, ForkingProposer, LateLocks, ObstructingProposer};
@@ -88,6 +89,8 @@ pub enum Behavior {
     SelectiveCollector { percent: u8 },
     /// Releases the outcomes of one height per `interval_ms`.
     PacedCollector { interval_ms: u64 },
+    /// Holds every lease, and serves the ranked collectors. The others get false notices, and each outcome after `delay_ms`.
+    StallingCollector { delay_ms: u64 },
     /// Sends the messages of `class` to `percent` of its peers, after `delay_ms`.
     Delivery { class: MessageClass, percent: u8, delay_ms: u64 },
     /// Sends vote quorums with different bitmaps, and acts like [`Self::DoubleVotes`] and [`Self::ForkingProposer`].
@@ -232,6 +235,13 @@ impl Behavior {
             Self::SelectiveCollector { percent } => box_all![deliver(Collector, percent, 0)],
             Self::PacedCollector { interval_ms } => {
                 box_all![PacedCollector::new(Duration::from_millis(interval_ms))]
+            }
+            Self::StallingCollector { delay_ms } => {
+                box_all![
+                    StallingCollector::new(Duration::from_millis(delay_ms)),
+                    withhold(Votes),
+                    withhold(Partials)
+                ]
             }
             Self::Delivery { class, percent, delay_ms } => box_all![deliver(class, percent, delay_ms)],
             Self::EquivocatingCollector => {

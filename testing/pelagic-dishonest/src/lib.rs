@@ -16,6 +16,7 @@ mod registrations;
 mod replies;
 mod segments;
 mod signatures;
+mod stalling;
 mod strategy;
 mod tallies;
 mod validator;

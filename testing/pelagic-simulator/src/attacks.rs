@@ -295,6 +295,7 @@ fn draw_ceremony_behavior(rng: &mut Rng, parameters: &Parameters) -> Behavior {
 fn draw_collector_behavior(rng: &mut Rng, parameters: &Parameters) -> Behavior {
     let behaviors = [
         Behavior::LateEquivocatingCollector { delay_ms: draw_deadline_ms(rng, parameters) },
+        Behavior::StallingCollector { delay_ms: draw_deadline_ms(rng, parameters) },
         Behavior::PacedCollector { interval_ms: parameters.round_interval_ms + rng.u64(..100) },
         Behavior::Combined(vec![Behavior::WithheldVotes, Behavior::WithheldPartials]),
         Behavior::BadPartials,

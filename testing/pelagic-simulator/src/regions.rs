@@ -33,6 +33,8 @@ pub enum Scenario {
     CollectorCrashes,
     /// Random members withhold their signatures, and delay their outcomes by 100 ms.
     SlowCollectors,
+    /// Random members withhold their signatures, take every lease, and say that they lack signatures instead of serving.
+    StallingCollectors,
     /// Random members withhold their signatures, and equivocate just before the hedging delay ends.
     Equivocation,
     /// The same, by the collectors of consecutive heights.
@@ -77,6 +79,7 @@ impl Scenario {
             Self::Equivocation | Self::CollectorEquivocation => {
                 Some(Behavior::LateEquivocatingCollector { delay_ms })
             }
+            Self::StallingCollectors => Some(Behavior::StallingCollector { delay_ms: 5000 }),
             Self::SlowCollectors => Some(Behavior::Combined(vec![
                 Behavior::SlowCollector { delay_ms: 100 },
                 Behavior::WithheldVotes,

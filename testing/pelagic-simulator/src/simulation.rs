@@ -258,6 +258,11 @@ impl Simulation {
         self.apply_fault(Fault::Pause { index, until: Duration::MAX });
     }
 
+    /// Pauses the process of node `index` for `duration`.
+    pub fn stall_node(&mut self, index: usize, duration: Duration) {
+        self.apply_fault(Fault::Pause { index, until: self.now + duration });
+    }
+
     /// Runs for `round_count` rounds without submitting their blocks, and then submits them at once.
     pub fn withhold_blocks(&mut self, round_count: u32) {
         let duration = self.genesis.schedule.round_interval * round_count;

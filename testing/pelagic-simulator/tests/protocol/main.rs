@@ -19,6 +19,7 @@ mod paused_proposers;
 mod pipelined_views;
 mod refreshes;
 mod refusals;
+mod repair;
 mod reserves;
 mod restarts;
 mod seeds;

@@ -165,6 +165,11 @@ impl StandingCollectors {
             if let Some(duration) = own_lease.find_renewal(context.now) {
                 self.announce_lease(context, step, duration);
             }
+        } else if sources.iter().filter(|source| **source == Source::Everyone).count()
+            >= committee.get_weak_quorum()
+        {
+            // At forks the members name no source, which says nothing about their collectors.
+            self.redundant_since[step as usize] = None;
         } else if context.now
             >= *self.redundant_since[step as usize].get_or_insert(context.now) + get_settling_time(context)
         {
