@@ -119,6 +119,7 @@ fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
         });
         wait_for_height(&mut simulation, height + 8);
         let latency = take_max_latency(&mut simulation);
+        println!("{step:?}, {loses_outcome}: {latency:?}");
         assert!(latency < Duration::from_millis(620), "{step:?}, {loses_outcome}: {latency:?}");
     }
     assert_eq!(simulation.get_counter("source_timeouts"), timeout_count);

@@ -11,6 +11,7 @@ use pelagic_types::report::Step;
 use super::budget::{Budget, REQUEST_LIMIT};
 use super::collection::Collection;
 use super::recipients::Source;
+use super::standing::is_distant;
 use super::{Collector, timeouts::AwaitedOutcome};
 use crate::agreement::overload::{has_long_queue, poll_scaled_delay};
 use crate::context::Context;
@@ -78,8 +79,11 @@ impl Collector {
         for (height, awaited) in awaited {
             let is_first = std::mem::take(&mut is_first[awaited.step as usize]);
             let delay = self.sources.compute_repair_delay(context, awaited.step);
+            let near_delay = self.sources.compute_near_repair_delay(context, awaited.step);
             let end = awaited.progress_at + context.config.max_round_trip * MAX_WAIT_ROUND_TRIP_COUNT;
-            if context.now > end || !poll_scaled_delay(context, Timer::Collection, awaited.signed_at, delay) {
+            if context.now > end
+                || !poll_scaled_delay(context, Timer::Collection, awaited.signed_at, near_delay)
+            {
                 continue;
             }
             if is_first && poll_scaled_delay(context, Timer::Collection, awaited.progress_at, delay) {
@@ -133,16 +137,24 @@ impl Collector {
         }
         let Some(has_signed) = find_partial_signers(collection, step) else { return };
         let committee = collection.committee.clone();
-        let sources = self.subscriptions.iterate_sources(context, &committee, height, step);
-        let delay = self.sources.compute_repair_delay(context, step);
-        let is_overdue = |(signed_height, received_at): (Height, Duration)| {
-            signed_height > height
-                || (is_first || signed_height + 1 == height) && context.now >= received_at + delay
+        let delays = [
+            self.sources.compute_near_repair_delay(context, step),
+            self.sources.compute_repair_delay(context, step),
+        ];
+        let is_late = poll_scaled_delay(context, Timer::Collection, awaited.signed_at, delays[1]);
+        let is_overdue = |index: u16| {
+            let is_distant = is_distant(context, &committee.get_peer(index));
+            self.subscriptions.find_newest_signature(index, step).is_some_and(
+                |(signed_height, received_at)| {
+                    let is_silent = context.now >= received_at + delays[usize::from(is_distant)];
+                    (is_late || !is_distant)
+                        && (signed_height > height || (is_first || signed_height + 1 == height) && is_silent)
+                },
+            )
         };
+        let sources = self.subscriptions.iterate_sources(context, &committee, height, step);
         let missing = Vec::from_iter((0..).zip(sources).filter(|(index, source)| {
-            !has_signed[usize::from(*index)]
-                && *source != Source::Unknown
-                && self.subscriptions.find_newest_signature(*index, step).is_some_and(is_overdue)
+            !has_signed[usize::from(*index)] && *source != Source::Unknown && is_overdue(*index)
         }));
         let requests = (count + u32::from(!missing.is_empty()), context.now);
         collection.awaited = Some(AwaitedOutcome { requests, ..awaited });

@@ -101,6 +101,11 @@ impl Sources {
         self.durations[step as usize].unwrap_or(max_round_trip) * 9 / 8 + max_round_trip / 8
     }
 
+    /// Returns the same for the members of its region, whose signatures arrive long before a quorum.
+    pub fn compute_near_repair_delay(&self, context: &Context, step: Step) -> Duration {
+        self.compute_repair_delay(context, step).min(context.config.max_round_trip / 4)
+    }
+
     /// Returns whether `step` has recently taken longer than a usual route explains, outside a backlog.
     pub fn is_slow(&self, context: &Context, step: Step) -> bool {
         let max_round_trip = context.config.max_round_trip;

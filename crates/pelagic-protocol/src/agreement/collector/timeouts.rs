@@ -22,7 +22,7 @@ pub(super) struct AwaitedOutcome {
     /// `signed_at`, or when it last timed out, or the source delivered that step of a lower height.
     pub progress_at: Duration,
     pub has_timed_out: bool,
-    /// The sources that its signatures have named, unless one has asked every target.
+    /// The sources that its signatures have named, unless one has asked every target or a new source.
     pub sources: Option<NamedSources>,
     /// How often and when last this validator, as a collector, has asked for the missing signatures (C12).
     pub requests: (u32, Duration),
@@ -53,7 +53,10 @@ impl Collector {
             });
             context.set_timer(Timer::Agreement, now + self.sources.compute_timeout(context, step));
             if self.standing.contains_peer(step, &context.own_peer) {
-                context.set_timer(Timer::Collection, now + self.sources.compute_repair_delay(context, step));
+                context.set_timer(
+                    Timer::Collection,
+                    now + self.sources.compute_near_repair_delay(context, step),
+                );
             }
         }
     }
@@ -70,7 +73,7 @@ impl Collector {
         }
         let sources = pack_sources(&self.select_sources(context, committee, step))?;
         let source = (!named.contains(&sources[0])).then(|| committee.get_peer(sources[0]))?;
-        self.collections.get_mut(&position)?.awaited.as_mut()?.sources = Some(sources);
+        self.collections.get_mut(&position)?.awaited.as_mut()?.sources = None;
         Some(source)
     }
 
