@@ -14,6 +14,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Agreement and collection](design/agreement-and-collection.md)
 - [Backlogs, retries and the leader](design/backlogs-and-retries.md)
 - [Short rounds: limits as times, and admission](design/short-rounds.md)
+- [Backlogs: runs, batches and sole collectors](design/backlogs.md)
 - [The first height after a carry-over](design/carry-over-latency.md)
 - [The certification path](design/certification-path.md)
 - [Concurrent collectors](design/concurrent-collectors.md)

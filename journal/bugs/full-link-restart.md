@@ -1,4 +1,4 @@
-# A backlog outlasts a restart of all on full links (open)
+# A backlog outlasts a restart of all on full links
 
 **Symptom.** Seed 1733 fails on 9144a611 with "a backlog of 20 heights has 6 after 120s". It has 16 members on 4 hosts,
 links that are 75% full, 0.2% loss and a restart of all. The other 1,999 of the first 2,000 seeds pass.
@@ -20,3 +20,6 @@ makes 2. Three things use the spare capacity:
 | both | 51 |
 
 The third cause is untried.
+
+**Fix.** [Sole collectors](../design/backlogs.md) remove the third cause, and spread the steps where several leases exist. Every change of the protocol redraws a seed, so
+`backlog_drains_after_a_restart_of_all_on_shared_lossy_links` has its parameters, and `backlog_drains_after_a_restart_of_an_exact_quorum_on_lossy_links` those of seed 5167.

@@ -247,8 +247,10 @@ fn print_throughputs(arguments: &ThroughputArguments) {
         parameters.get_hardware().link = Link::new(rate * 1000);
     }
     arguments.host.configure_hardware(parameters.get_hardware());
-    println!("| condition | p50 / p99 / maximum, ms | heights/s | the backlog is final after |");
-    println!("| --- | --- | --- | --- |");
+    println!(
+        "| condition | p50 / p99 / maximum, ms | heights/s | the backlog is final after | packets per height | in the backlog |"
+    );
+    println!("| --- | --- | --- | --- | --- | --- |");
     for (condition, value) in
         arguments.conditions.iter().zip(arguments.conditions.iter().filter_map(Condition::to_possible_value))
     {

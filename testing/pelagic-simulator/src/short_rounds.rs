@@ -37,6 +37,8 @@ pub struct ThroughputReport {
     pub height_rate: f64,
     /// The time from the condition's end until the backlog was final, or `None` on a timeout.
     pub drain_time: Option<Duration>,
+    /// The packets that a member sent per final height: under the condition, and from then until the backlog was final.
+    pub packet_counts: [Option<f64>; 2],
 }
 
 impl Parameters {
@@ -72,7 +74,7 @@ impl Condition {
         }
         let first_height = simulation.get_final_height().unwrap_or(0);
         simulation.take_latencies();
-        simulation.advance_time(duration);
+        let packet_count = measure_packets(&mut simulation, |simulation| simulation.advance_time(duration));
         let height_count = simulation.get_final_height().unwrap_or(0) - first_height;
         let latencies = simulation.take_latencies();
         simulation.parameters.fork_probability = 0.0;
@@ -80,9 +82,28 @@ impl Condition {
             outage_indices.for_each(|index| simulation.start_node(index));
         }
         let started_at = simulation.now;
-        let drain_time = simulation.run_until(DRAIN_TIMEOUT, is_drained).then(|| simulation.now - started_at);
-        ThroughputReport { latencies, height_rate: height_count as f64 / duration.as_secs_f64(), drain_time }
+        let drain_count = measure_packets(&mut simulation, |simulation| {
+            _ = simulation.run_until(DRAIN_TIMEOUT, is_drained)
+        });
+        ThroughputReport {
+            latencies,
+            height_rate: height_count as f64 / duration.as_secs_f64(),
+            drain_time: is_drained(&simulation).then(|| simulation.now - started_at),
+            packet_counts: [packet_count, drain_count],
+        }
     }
+}
+
+/// Returns the packets per member and height that became final during `run`, if one did.
+fn measure_packets(simulation: &mut Simulation, run: impl FnOnce(&mut Simulation)) -> Option<f64> {
+    let read_counts = |simulation: &Simulation| {
+        (simulation.get_counter("sent_packets"), simulation.get_final_height().unwrap_or(0))
+    };
+    let (first_count, first_height) = read_counts(simulation);
+    run(simulation);
+    let (last_count, last_height) = read_counts(simulation);
+    let divisor = (last_height - first_height) * simulation.nodes.len() as u64;
+    (divisor > 0).then(|| (last_count - first_count) as f64 / divisor as f64)
 }
 
 fn is_drained(simulation: &Simulation) -> bool {
@@ -98,8 +119,11 @@ impl fmt::Display for ThroughputReport {
         }
         write!(formatter, " | {:.1} | ", self.height_rate)?;
         match self.drain_time {
-            Some(duration) => write!(formatter, "{:.1} s", duration.as_secs_f64()),
-            None => write!(formatter, "does not end"),
+            Some(duration) => write!(formatter, "{:.1} s", duration.as_secs_f64())?,
+            None => write!(formatter, "does not end")?,
         }
+        let [count, drain_count] =
+            self.packet_counts.map(|count| count.map(|count| format!("{count:.1}")).unwrap_or_default());
+        write!(formatter, " | {count} | {drain_count}")
     }
 }

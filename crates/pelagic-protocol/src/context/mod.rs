@@ -35,6 +35,7 @@ pub(crate) struct Context {
     rng: RandomGenerator,
     hasher: Hasher,
     is_lagging: bool,
+    is_batching: bool,
 }
 
 impl Deref for Context {
@@ -54,6 +55,7 @@ impl Context {
             broadcasts: Broadcasts::default(),
             rng: RandomGenerator::from_seed(seed),
             is_lagging: false,
+            is_batching: false,
         }
     }
 
@@ -76,6 +78,15 @@ impl Context {
 
     pub fn is_lagging(&self) -> bool {
         self.is_lagging
+    }
+
+    /// Records whether heights open in runs that are long enough to be handled in batches (C9).
+    pub fn set_batching(&mut self, is_batching: bool) {
+        self.is_batching = is_batching;
+    }
+
+    pub fn is_batching(&self) -> bool {
+        self.is_batching
     }
 
     /// Makes `timer` expire at `deadline`, unless it already expires earlier. A control pass looks at every peer, and

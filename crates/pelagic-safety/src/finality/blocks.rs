@@ -186,10 +186,10 @@ impl Blocks {
         children.filter(|value| Some(value.round) > parent_round).collect()
     }
 
-    /// Returns whether a branch of at least `length` blocks starts at `first_height`.
-    pub fn has_branch(&self, first_height: Height, length: u64) -> bool {
+    /// Returns the length, up to `max_length`, of the longest branch that starts at `first_height`.
+    pub fn measure_branches(&self, first_height: Height, max_length: u64) -> u64 {
         let roots = self.get_blocks(first_height).iter().map(|block| block.block_hash).collect();
-        self.measure_branch(first_height, roots, length) == length
+        self.measure_branch(first_height, roots, max_length)
     }
 
     /// Returns the length, up to `max_length`, of the longest branch that starts with one of `roots` at `first_height`.

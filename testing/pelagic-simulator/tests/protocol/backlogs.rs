@@ -7,6 +7,7 @@ use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Announcement, Lane, Message, Subject};
 use pelagic_protocol::types::report::Step;
+use pelagic_protocol::types::statement::Statement;
 use pelagic_protocol::{Bytes, Config};
 use pelagic_simulator::overload::start_chain;
 use pelagic_simulator::{Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
@@ -16,9 +17,8 @@ use crate::support::{
     submit_to_all, wait_for_height, wait_until,
 };
 
-/// Submits `count` blocks at once. Returns the time until all running members serve them, and the messages per height.
-fn measure_burst(simulation: &mut Simulation, count: u64) -> (Duration, u64) {
-    let (started_at, message_count) = (simulation.now, simulation.get_counter("certification_messages"));
+/// Submits `count` blocks above the final one at once.
+fn submit_blocks(simulation: &mut Simulation, count: u64) {
     let final_height = simulation.get_final_height().unwrap();
     let mut parent_hash = simulation.get_certified_hash(final_height).unwrap();
     for height in final_height + 1..=final_height + count {
@@ -26,6 +26,13 @@ fn measure_burst(simulation: &mut Simulation, count: u64) -> (Duration, u64) {
         submit_to_all(simulation, block);
         parent_hash = block.block_hash;
     }
+}
+
+/// Submits `count` blocks at once. Returns the time until all running members serve them, and the messages per height.
+fn measure_burst(simulation: &mut Simulation, count: u64) -> (Duration, u64) {
+    let (started_at, message_count) = (simulation.now, simulation.get_counter("certification_messages"));
+    let final_height = simulation.get_final_height().unwrap();
+    submit_blocks(simulation, count);
     wait_until(simulation, |simulation| {
         let mut running = simulation.nodes.iter().filter(|node| node.is_running());
         running.all(|node| node.get_published_height() == Some(final_height + count))
@@ -34,7 +41,7 @@ fn measure_burst(simulation: &mut Simulation, count: u64) -> (Duration, u64) {
 }
 
 #[test]
-fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewer_messages() {
+fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_half_the_messages() {
     let mut simulation = Simulation::new(Parameters {
         committee_size: 13,
         epoch_length: 1000,
@@ -48,7 +55,7 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
         "the burst takes {duration:?} and {burst_count} messages per height; one block takes {single_count}"
     );
     // Each of the 13 members sends to three collectors per step, and gets one outcome.
-    assert!(duration < LATENCY_LIMIT && burst_count <= 13 * 3 * 4 && 5 * burst_count < 3 * single_count);
+    assert!(duration < LATENCY_LIMIT && burst_count <= 13 * 3 * 4 && 2 * burst_count < single_count);
 }
 
 /// C11: before the first height, the coalition takes every lease of the partial signatures and receipts.
@@ -89,7 +96,7 @@ fn burst_drains_while_silent_collectors_hold_every_lease() {
     assert!(duration < 2 * LATENCY_LIMIT, "{duration:?}");
 }
 
-/// C9: only two members run, so no height becomes final.
+/// C9: only two members run, so no height gets a vote quorum. The other member votes at eight.
 #[test]
 fn restarted_member_votes_only_at_the_first_height_of_a_backlog() {
     let mut simulation = Simulation::new(Parameters { epoch_length: 1000, ..Parameters::new_fault_free(1) });
@@ -99,19 +106,30 @@ fn restarted_member_votes_only_at_the_first_height_of_a_backlog() {
     simulation.advance_time(Duration::from_secs(5));
     [2, 3].into_iter().for_each(|index| simulation.crash_node(index));
     let traffic = record_traffic(&mut simulation, |_| true);
-    let mut parent_hash = simulation.get_certified_hash(3).unwrap();
-    for height in 4..=13 {
-        let block = create_block(height, 1000 + height, height as u8, parent_hash);
-        submit_to_all(&mut simulation, block);
-        parent_hash = block.block_hash;
-    }
+    submit_blocks(&mut simulation, 10);
     simulation.advance_time(Duration::from_secs(1));
     let traffic = traffic.take();
     let highest_votes = [0, 1].map(|index| {
         let sent = traffic.iter().filter(|(envelope, _)| envelope.sender == index);
         sent.filter_map(|(_, message)| Some(get_vote(message)?.instance.get_position())).max()
     });
-    assert_eq!(highest_votes, [4, 13].map(|height| Some(Position::Height(Height(height)))));
+    assert_eq!(highest_votes, [4, 11].map(|height| Some(Position::Height(Height(height)))));
+}
+
+/// V1: only two members run, so no height gets a vote quorum.
+#[test]
+fn only_the_lowest_height_of_a_stalled_backlog_signs_timeouts() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 1000, ..Parameters::new_fault_free(1) });
+    stop_chain_at(&mut simulation, 3);
+    [2, 3].into_iter().for_each(|index| simulation.crash_node(index));
+    let traffic = record_traffic(&mut simulation, |_| true);
+    submit_blocks(&mut simulation, 10);
+    simulation.advance_time(Duration::from_secs(10));
+    let traffic = traffic.take();
+    let subjects = traffic.iter().filter_map(|(_, message)| get_subject(message));
+    let timeouts =
+        subjects.filter(|subject| matches!(subject, Subject::Statement(Statement::Timeout { .. })));
+    assert_eq!(timeouts.map(Subject::get_position).max(), Some(Position::Height(Height(4))));
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, InstanceId};
 use pelagic_protocol::types::statement::Vote;
 use pelagic_simulator::overload::{
     Overload, Resource, measure_catch_up, measure_drain_time, measure_genesis, measure_handoff, start_chain,
 };
-use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Simulation, Step};
+use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Placement, Plan, Simulation, Step};
 
 use crate::support::{get_vote, record_traffic, wait_for_height, wait_until};
 
@@ -138,6 +139,50 @@ fn backlog_drains_after_a_restart_of_all_behind_full_queues() {
             Parameters { max_latency: Duration::from_millis(20), ..Parameters::new_with_hardware(seed, 16) };
         assert_restart_drains(parameters, 0, Duration::from_secs(60));
     }
+}
+
+/// With datagrams, on one site, and beside handoffs. `first_step` precedes the calibration of the links.
+fn assert_restart_drains_on_one_site(
+    committee_size: usize,
+    host_count: usize,
+    loss_probability: f64,
+    first_step: Step,
+) {
+    for seed in 0..2 {
+        let steps = vec![
+            Step::AwaitHeights(4),
+            first_step,
+            Step::AwaitHeights(6),
+            Step::LimitCapacity(Resource::Link, 0.75),
+            Step::RestartAll,
+            Step::RequireDrain,
+        ];
+        let mut parameters = Parameters {
+            epoch_length: 96,
+            phase_window_ms: 1500,
+            max_latency: Duration::from_millis(1),
+            corrupts_shadows: false,
+            plan: Some(Plan::new(Placement::Random, Behavior::Mixed, 0)),
+            ..Parameters::new_with_hardware(seed, committee_size)
+        };
+        let hardware = parameters.get_hardware();
+        (hardware.host_count, hardware.loss_probability) = (host_count, loss_probability);
+        (hardware.loss_burst_duration, hardware.link.queue_size) = match host_count < committee_size {
+            true => (Duration::ZERO, 32 << 10),
+            false => (Duration::from_millis(2), 256 << 10),
+        };
+        Simulation::new(parameters).execute_steps(&steps);
+    }
+}
+
+#[test]
+fn backlog_drains_after_a_restart_of_all_on_shared_lossy_links() {
+    assert_restart_drains_on_one_site(16, 4, 0.002, Step::AwaitHeights(0));
+}
+
+#[test]
+fn backlog_drains_after_a_restart_of_an_exact_quorum_on_lossy_links() {
+    assert_restart_drains_on_one_site(7, 7, 0.02, Step::CrashVictims);
 }
 
 /// Certification leaves about 4 kB/s of each link, and a ceremony is always due.

@@ -30,24 +30,29 @@ fn backlog_of_a_minute_of_100_ms_rounds_is_final_in_10_s() {
     assert!(report.drain_time.is_some_and(|time| time < Duration::from_secs(10)), "{report}");
 }
 
+#[test]
+fn height_of_a_backlog_takes_under_a_third_of_the_usual_packets() {
+    let [usual, outage] =
+        [(Condition::AllPresent, 5), (Condition::Outage, 40)].map(|(condition, seconds)| {
+            condition.measure_throughput(
+                Parameters::new_with_round_interval(0, 7, 100),
+                Duration::from_secs(seconds),
+            )
+        });
+    assert!(3.0 * outage.packet_counts[1].unwrap() < usual.packet_counts[0].unwrap(), "{usual}; {outage}");
+}
+
 /// Offers 10 and then 40 blocks per second to links that carry about five.
-fn assert_throughput_under_overload(seed: u64, min_fraction: f64) {
+fn assert_throughput_under_overload(seed: u64) {
     let [rate, overloaded_rate] = [100, 25].map(|round_interval_ms| {
         let mut parameters = Parameters::new_with_round_interval(seed, 7, round_interval_ms);
         parameters.get_hardware().link = Link::new(300_000);
         Condition::AllPresent.measure_throughput(parameters, Duration::from_secs(20)).height_rate
     });
-    assert!(overloaded_rate >= min_fraction * rate, "{rate} heights/s fall to {overloaded_rate}");
+    assert!(overloaded_rate >= 0.9 * rate, "seed {seed}: {rate} heights/s fall to {overloaded_rate}");
 }
 
-/// Expected to fail: "Short rounds on saturated hosts" in docs/known-issues.md.
 #[test]
-#[should_panic(expected = "heights/s fall to")]
 fn throughput_does_not_fall_as_the_overload_grows() {
-    (0..5).for_each(|seed| assert_throughput_under_overload(seed, 0.9));
-}
-
-#[test]
-fn throughput_does_not_collapse_as_the_overload_grows() {
-    assert_throughput_under_overload(0, 0.7);
+    (0..5).for_each(assert_throughput_under_overload);
 }

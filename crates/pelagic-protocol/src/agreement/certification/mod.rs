@@ -10,12 +10,13 @@ mod branches;
 mod pacemaker;
 mod position_state;
 mod variants;
+mod vote_queue;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Admission;
+use admission::{Admission, compute_run_length};
 use branches::{find_extended_candidate, find_followed_value, list_children};
 use pelagic_certificate::{Certificate, MAX_COMMITTEE_SIZE};
 use pelagic_safety::finality::OutcomeStatus;
@@ -29,6 +30,7 @@ use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::{HeightDelay, Step};
 use pelagic_types::statement::Value;
 use position_state::PositionState;
+use vote_queue::VoteQueue;
 
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Instance, Proposal, StableProposer, ViewId};
@@ -43,6 +45,10 @@ use crate::timer::Timer;
 const MAX_ATTACHED_OUTCOMES: usize = 3;
 /// How many higher heights join a retry. It bounds the load on a queue, so it is not a time.
 const JOINING_HEIGHT_COUNT: u64 = 2;
+/// In a shorter backlog, too few outcomes arrive together to verify faster in a batch than with their hints.
+const MIN_BATCHED_BACKLOG: u64 = 16;
+/// The depth until this process has seen a height become final. Without standing collectors, each costs several times more.
+const FIRST_DEPTH: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Certifier {
@@ -59,6 +65,8 @@ pub(crate) struct Certifier {
     delayed_heights: BTreeSet<Height>,
     /// The final height when this process first could sign.
     recovered_height: Option<Height>,
+    /// The outcomes of the last batch of messages, by position and step, until their messages are handled.
+    verified_outcomes: BTreeMap<(Position, Step), VerifiedOutcome>,
     /// Certificates of long final heights, with their senders.
     unaudited: Vec<(PeerId, Certificate)>,
 }
@@ -79,6 +87,25 @@ impl Certifier {
 
     pub fn take_unaudited(&mut self) -> Vec<(PeerId, Certificate)> {
         std::mem::take(&mut self.unaudited)
+    }
+
+    /// Verifies the outcomes in `messages` together, before [`Self::handle_message`] takes in each.
+    pub fn verify_batch<'a>(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        messages: impl Iterator<Item = &'a AgreementMessage>,
+    ) {
+        let outcomes = messages.filter_map(|message| match message {
+            AgreementMessage::Outcome { outcome, .. } => Some(outcome.clone()),
+            AgreementMessage::Signature { subject, .. } => subject.to_outcome(),
+            _ => None,
+        });
+        let verified = replica.verify_outcomes(context, outcomes).into_iter().map(|verified| {
+            let outcome = verified.to_outcome();
+            ((outcome.get_position(), outcome.get_step()), verified)
+        });
+        self.verified_outcomes = verified.collect();
     }
 
     /// Takes in a `message` from a member or joiner.
@@ -197,7 +224,11 @@ impl Certifier {
     ) -> Result<(), Misbehavior> {
         match (replica.classify_outcome(&outcome), outcome) {
             (OutcomeStatus::New, outcome) => {
-                let outcome = replica.verify_outcome(context, outcome, hint.as_deref())?;
+                let outcome =
+                    match self.verified_outcomes.remove(&(outcome.get_position(), outcome.get_step())) {
+                        Some(verified) if verified.to_outcome() == outcome => verified,
+                        _ => replica.verify_outcome(context, outcome, hint.as_deref())?,
+                    };
                 self.adopt_outcome(context, replica, outcome, hint, Some(sender));
             }
             (OutcomeStatus::Variant, outcome) => {
@@ -333,22 +364,46 @@ impl Certifier {
         self.advance_log_head(context, replica);
     }
 
-    /// Applies C9.
-    fn advance_heights(&mut self, context: &mut Context, replica: &mut Replica) {
+    /// Decides whether finality lags. Returns the depth, and how many heights of it are open (C9).
+    fn admit_heights(&mut self, context: &mut Context, replica: &Replica) -> (u64, u64) {
         let final_height = replica.get_ledger().get_final_height();
         let limits = context.height_limits;
         let admitted_depth = self.admission.compute_depth(context, final_height);
         // Short rounds fill the pipeline long before `lag_depth`, and its timers must then follow the queue (C10).
         let max_pending_count = if self.is_lagging { limits.steady_depth } else { limits.lag_depth }
             .min(admitted_depth.max(limits.min_pipeline_depth));
-        let has_backlog = replica.get_blocks().has_branch(final_height + 1, max_pending_count + 1);
+        let max_count = (max_pending_count + 1).max(limits.window_size);
+        let pending_count = replica.get_blocks().measure_branches(final_height + 1, max_count);
+        let has_backlog = pending_count > max_pending_count;
         // A long route counts as a queue in a lag (C10), and must not prolong it.
         context.set_lagging(has_backlog);
         self.is_lagging = has_backlog || self.is_lagging && is_overloaded(context);
         context.set_lagging(self.is_lagging);
-        let max_repeated_height = self.find_max_repeated_height(context);
+        // Jitter also counts as an overload, and a short backlog then needs the lowest latency.
+        let is_saturated =
+            has_long_queue(context) || pending_count > 2 * admitted_depth && is_overloaded(context);
+        self.collector.update_saturation(context, is_saturated);
         let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
-        let pipeline_depth = if is_first_height && self.is_lagging { 1 } else { admitted_depth };
+        let run_length = if self.is_lagging {
+            compute_run_length(replica.get_schedule().round_interval, pending_count, admitted_depth)
+        } else {
+            1
+        };
+        context.set_batching(self.is_lagging && pending_count >= MIN_BATCHED_BACKLOG);
+        let pipeline_depth = match is_first_height {
+            true if self.is_lagging => 1,
+            true => admitted_depth.min(FIRST_DEPTH),
+            false => self.admission.admit_runs(final_height, admitted_depth, pending_count, run_length),
+        };
+        (admitted_depth, pipeline_depth)
+    }
+
+    /// Applies C9.
+    fn advance_heights(&mut self, context: &mut Context, replica: &mut Replica) {
+        let (final_height, limits) = (replica.get_ledger().get_final_height(), context.height_limits);
+        let (admitted_depth, pipeline_depth) = self.admit_heights(context, replica);
+        let max_repeated_height = self.find_max_repeated_height(context);
+        let mut votes = VoteQueue::new(admitted_depth.saturating_sub(limits.min_pipeline_depth));
         let mut parent = replica.get_ledger().find_certified_value(final_height);
         let (mut is_parent_signable, mut has_switched_branch, mut is_joint_retry) = (true, false, false);
         let mut has_failed_ancestor = false;
@@ -366,8 +421,16 @@ impl Certifier {
             };
             let id = InstanceId::Block { height, parent: parent_hash };
             let mut candidates = Vec::new();
-            if depth <= pipeline_depth && height > replica.get_ledger().get_highest_final_height() {
+            let is_admitted =
+                votes.has_room() || replica.get_signer().get_state(&id).rules.get_vote().is_some();
+            if depth <= pipeline_depth
+                && is_admitted
+                && height > replica.get_ledger().get_highest_final_height()
+            {
                 candidates = replica.get_blocks().list_candidates(id, parent.map(|parent| parent.round));
+            }
+            if candidates.len() > 1 {
+                votes.record_fork();
             }
             siblings = match certified.is_none() && !candidates.is_empty() {
                 true => list_children(replica, height, &siblings),
@@ -382,15 +445,25 @@ impl Certifier {
                     is_parent_signable,
                     has_failed_ancestor,
                     is_vote_late: has_switched_branch || self.delayed_heights.contains(&height),
+                    queued_until: votes.get_queued_until(),
                 };
                 let (state, collector) =
                     (self.positions.entry(id.get_position()).or_default(), &mut self.collector);
                 state.open_position(context, collector, &instance);
                 state.allow_repetitions(height <= max_repeated_height);
                 state.run_consensus(context, replica, collector, &instance, &mut self.stable_proposer);
+                if let Some((opened_at, quorum_at)) = state.find_vote_times() {
+                    votes.record_quorum(context, opened_at, quorum_at);
+                } else if certified.is_none() {
+                    votes.record_wait(context);
+                }
                 let has_expired = depth == 1
                     && collector.may_retry(context, id.get_position())
-                    && state.poll_retry(context, replica, self.finalized_at);
+                    && state.poll_retry(
+                        context,
+                        replica,
+                        self.finalized_at + collector.get_run_delay(context),
+                    );
                 state.poll_source_timeout(context, collector, depth == 1);
                 let is_retry = has_expired || is_joint_retry && depth <= 1 + JOINING_HEIGHT_COUNT;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
@@ -403,6 +476,9 @@ impl Certifier {
             let state = replica.get_signer().get_state(&id);
             if certified.is_none() && state.iterate_quorum_values().next().is_none() {
                 siblings.extend(candidates.into_iter().filter(|value| Some(*value) != parent));
+            }
+            if state.rules.get_view() > View(0) {
+                votes.record_fork();
             }
             has_failed_ancestor =
                 certified.is_none() && (has_failed_ancestor || state.rules.get_view() > View(1));
@@ -439,6 +515,7 @@ impl Certifier {
             is_parent_signable: true,
             has_failed_ancestor: false,
             is_vote_late: false,
+            queued_until: Duration::ZERO,
         };
         let (state, collector) = (self.positions.entry(id.get_position()).or_default(), &mut self.collector);
         state.open_position(context, collector, &instance);

@@ -116,6 +116,11 @@ impl PositionState {
         self.sent.retain(|(request, _)| !matches!(request, SigningRequest::Receipt { .. }));
     }
 
+    /// Returns when this position opened, and when it got its first quorum.
+    pub fn find_vote_times(&self) -> Option<(Duration, Duration)> {
+        self.opened_at.zip(self.consensus.find_first_quorum_time())
+    }
+
     /// Returns the durations of the steps of a height that has just become final.
     pub fn measure_steps(&self, now: Duration) -> Option<[Duration; 3]> {
         let [voted_at, signed_at, stored_at] = self.step_times;

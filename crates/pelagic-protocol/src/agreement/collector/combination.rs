@@ -71,7 +71,9 @@ impl Combination {
                 share_keys: self.share_keys.entry(*root).or_default(),
                 interpolator: &mut self.interpolator,
             });
-        let creates_hint = committee.get_size() >= context.config.min_hinted_committee_size;
+        // A batch verifies faster without hints, and twice as many outcomes then fit a datagram.
+        let creates_hint =
+            committee.get_size() >= context.config.min_hinted_committee_size && !context.is_batching();
         let (hasher, rng) = context.get_hasher_and_rng();
         let (combined, invalid_senders) =
             combine_subject(hasher, rng, subject, signatures, committee, keys, creates_hint);

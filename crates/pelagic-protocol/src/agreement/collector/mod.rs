@@ -46,6 +46,8 @@ use crate::timer::Timer;
 /// A height is queued if it opens while this many lower ones await their vote quorum. At the chain's own pace a longer
 /// wait would add to every height without a prompt leader, and so sustain the lag.
 const MIN_QUEUED_HEIGHT_COUNT: usize = 2;
+/// The depth keeps a saturated pipeline at least this many times `max_round_trip` long (C9).
+const SATURATED_ROUND_TRIP_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Collector {
@@ -60,6 +62,8 @@ pub(crate) struct Collector {
     timeout_budget: Budget,
     widening_budget: Budget,
     retry_budget: Budget,
+    /// Whether the present lag has shown that capacity limits it, and not the round trips.
+    is_saturated: bool,
     /// When a height last became final.
     finalized_at: Duration,
 }
@@ -95,6 +99,16 @@ impl Collector {
         if closed.filter(|(position, _)| matches!(position, Position::Height(_))).count() > 0 {
             self.standing.remove_expired(std::mem::replace(&mut self.finalized_at, context.now));
         }
+    }
+
+    /// A saturation lasts until finality no longer lags, since the sole collectors then hide the queue from the probes (C10).
+    pub fn update_saturation(&mut self, context: &Context, is_saturated: bool) {
+        self.is_saturated = context.is_lagging() && (self.is_saturated || is_saturated);
+    }
+
+    /// Returns how much longer the lowest height waits for an outcome, since a saturated link or thread works on whole runs.
+    pub fn get_run_delay(&self, context: &Context) -> Duration {
+        context.config.max_round_trip * SATURATED_ROUND_TRIP_COUNT * u32::from(self.is_saturated)
     }
 
     pub fn retain_sharings(&mut self, live_sharings: &[Hash]) {
@@ -232,6 +246,12 @@ impl Collector {
             false if context.is_lagging() => Width::Narrow,
             false => Width::Normal,
         };
+        if let Some(index) = self.find_sole_collector(context, &collection.committee, step)
+            && width == Width::Narrow
+            && collection.targets.get_proposer().is_none()
+        {
+            return vec![index];
+        }
         let mut targets = collection.list_targets(&self.standing, step, width);
         // This validator may be the others' proxy, and then needs its own signature.
         let proxy = self.find_proxy(context, &collection.committee, step);
@@ -241,12 +261,33 @@ impl Collector {
         targets
     }
 
+    /// Returns the only collector of `step` that a saturated backlog uses, unless that step has just failed (C10).
+    fn find_sole_collector(&self, context: &Context, committee: &Committee, step: Step) -> Option<u16> {
+        if !self.is_saturated
+            || self.sources.has_recent_timeout(context, step)
+            || self.find_proxy(context, committee, step).is_some()
+        {
+            return None;
+        }
+        // One link that carried the outcomes of two steps would halve the throughput.
+        let mut collectors = [self.standing.find_leader_index(committee), None, None];
+        for later_step in &Step::VALUES[1..step as usize + 1] {
+            let indices = self.standing.iterate_indices(*later_step, committee);
+            collectors[*later_step as usize] =
+                indices.min_by_key(|index| (collectors.contains(&Some(*index)), *index));
+        }
+        collectors[step as usize]
+    }
+
     fn find_proxy(&self, context: &Context, committee: &Committee, step: Step) -> Option<u16> {
         committee.find_index(&self.proxies[step as usize].find_peer(context.now)?)
     }
 
     /// Returns the standing collector of `step` that delivered the last outcome, and then the proxy or the nearest one.
     fn select_sources(&self, context: &Context, committee: &Committee, step: Step) -> Vec<u16> {
+        if let Some(index) = self.find_sole_collector(context, committee, step) {
+            return vec![index];
+        }
         let deliverer =
             self.sources.get_deliverer(step).filter(|peer| self.standing.contains_peer(step, peer));
         let proxy = self.find_proxy(context, committee, step);

@@ -52,6 +52,9 @@ impl Collector {
     /// Records the first `outcome` of a step, and as a collector sends it on: to the other targets first.
     pub fn broadcast_outcome(&mut self, context: &mut Context, outcome: Outcome, hint: Option<Box<Hint>>) {
         let (position, step, is_final) = (outcome.get_position(), outcome.get_step(), outcome.is_final());
+        let committee = self.collections.get(&position).map(|collection| &collection.committee);
+        let sole_collector =
+            committee.and_then(|committee| self.find_sole_collector(context, committee, step));
         let Some(collection) = self.collections.get_mut(&position) else { return };
         if let Some(awaited) = collection.awaited.take_if(|awaited| awaited.step <= step)
             && awaited.step == step
@@ -87,7 +90,7 @@ impl Collector {
             others.retain(|index| !is_absent(context, &committee.get_peer(*index)));
             let width = if context.is_lagging() { Width::Narrow } else { Width::Normal };
             let recipients = [
-                if is_standing || is_for_all {
+                if is_standing && sole_collector.is_none_or(|index| index == own_index) || is_for_all {
                     collection.list_targets(&self.standing, step, width)
                 } else {
                     Vec::new()

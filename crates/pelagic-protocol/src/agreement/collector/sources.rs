@@ -26,6 +26,8 @@ pub(super) struct Sources {
     waiting_positions: [Option<Position>; Step::COUNT],
     /// By step, when the source last said that.
     wait_times: [Option<Duration>; Step::COUNT],
+    /// By step, when a timeout last made a position wide.
+    timeout_times: [Option<Duration>; Step::COUNT],
 }
 
 impl Sources {
@@ -44,6 +46,16 @@ impl Sources {
         for (deliverer, failed) in self.deliverers.iter_mut().zip(&mut self.failed_deliverers) {
             *failed = deliverer.take_if(|other| *other == peer).or(*failed);
         }
+    }
+
+    pub fn record_timeout(&mut self, now: Duration, step: Step) {
+        self.timeout_times[step as usize] = Some(now);
+    }
+
+    /// Returns whether `step` has timed out within the time for which a proxy stays.
+    pub fn has_recent_timeout(&self, context: &Context, step: Step) -> bool {
+        self.timeout_times[step as usize]
+            .is_some_and(|time| context.now < time + context.config.max_round_trip * 8)
     }
 
     pub fn has_failed(&self, step: Step, peer: &PeerId) -> bool {

@@ -132,6 +132,9 @@ impl Collector {
         collection.awaited =
             Some(AwaitedOutcome { has_timed_out: true, progress_at: context.now, ..awaited });
         collection.is_wide |= widens;
+        if widens {
+            self.sources.record_timeout(context.now, step);
+        }
         self.start_election(context, position);
         context.report_event(Event::SourceTimedOut { step });
         true
@@ -161,7 +164,7 @@ impl Collector {
         AwaitedOutcome { step, signed_at, progress_at, has_timed_out, .. }: AwaitedOutcome,
         is_lowest: bool,
     ) -> bool {
-        let max_timeout = context.config.max_round_trip * 2;
+        let max_timeout = context.config.max_round_trip * 2 + self.get_run_delay(context);
         let timeout =
             if context.is_lagging() { max_timeout } else { self.sources.compute_timeout(context, step) };
         let wait_end = self.sources.find_wait_end(context, step, position).unwrap_or_default();

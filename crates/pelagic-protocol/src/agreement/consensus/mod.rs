@@ -68,6 +68,8 @@ pub(crate) struct Instance<'a> {
     pub has_failed_ancestor: bool,
     /// Whether a fork at a lower height has delayed this validator's vote here, so that view 0 expires at once (V1).
     pub is_vote_late: bool,
+    /// Until when the votes here may have waited behind those of a lower height. View 0 lasts from then (V1).
+    pub queued_until: Duration,
 }
 
 /// What to send, besides the recorded vote.
@@ -154,6 +156,11 @@ impl ViewId {
 impl Consensus {
     pub fn handle_proposal(&mut self, sender: u16, proposal: Proposal) {
         self.proposals.insert_proposal(sender, proposal);
+    }
+
+    /// Returns when the instance got its first quorum.
+    pub fn find_first_quorum_time(&self) -> Option<Duration> {
+        self.first_quorum_at
     }
 
     /// Casts the vote that is due, and updates `incumbency` (V5).
@@ -254,7 +261,10 @@ impl Consensus {
         // S14 may forbid the vote.
         let is_waiting = has_voted || !instance.candidates.is_empty();
         let started_at = track_condition(&mut self.current.started_at, is_waiting, context.now);
-        let timeout = if instance.is_vote_late { Duration::ZERO } else { context.config.vote_timeout };
+        let (started_at, timeout) = match instance.is_vote_late {
+            true => (started_at, Duration::ZERO),
+            false => (started_at.map(|time| time.max(instance.queued_until)), context.config.vote_timeout),
+        };
         self.current.has_expired |= poll_timeout(context, started_at, timeout);
     }
 

@@ -69,6 +69,7 @@ impl Harness {
             candidates: branches.iter().map(|branch| self.create_vote(*branch, 0).value).collect(),
             is_parent_signable: true,
             is_vote_late: false,
+            queued_until: Duration::ZERO,
         };
         self.context.now = Duration::from_millis(now_ms);
         let output = self.consensus.advance_instance(
