@@ -19,6 +19,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The certification path](design/certification-path.md)
 - [Concurrent collectors](design/concurrent-collectors.md)
 - [Standing collectors](design/standing-collectors.md)
+- [Repair by the collector, and budgets for fallbacks](design/collector-repair.md)
 - [Views that cannot finish](design/deadlocked-views.md)
 - [When a failed primary is demoted](design/failover-timers.md)
 - [A primary that announces false deadlocks](design/false-deadlocks.md)
