@@ -75,6 +75,8 @@ against 431 / 647 with 190 to 270, on other hosts. A paused leader cost at most 
 - **A resignation stranded the heights in flight,** because a collector served only those whose newest signature named it.
 - **Collectors resigned during forks,** where members name no source. Late rounds then recurred after a forced election, in 4 of 100 seeds. A ten-seed test showed it,
   and looked like the chance that it usually is. With the fix, 7 of 100 seeds have a late first election, against 5 before.
+- **One witness was too few in later views.** A member that had not seen the fork sent its votes only to a dishonest standing collector and the witness, and a round took 2.2 s.
+  Two witnesses had only made that rarer. Every view above 0 is now wide.
 - **Letting a notice switch off the second source** would let a liar hold every step just below its timeout. The threshold rose to `0.8 R` instead, since real steps take about `0.6 R`.
 - **Ending a position's width when a usual collector answers** would let a liar gain `2 R` in each of three steps, which exceeds P6.
 - **Letting the source's notice postpone the reserves** fails if the source lies and the backups are paused. Only the backups' notices do so.

@@ -350,7 +350,8 @@ fn measure_failing_proposers() -> &'static [Latencies] {
 #[test]
 #[should_panic(expected = "rounds exceed 2 s")]
 fn failing_proposers_delay_no_fork_after_the_first() {
-    (10..ELECTION_SEED_COUNT)
+    // About one seed in 15 does, and the first one ends the test.
+    (10..5 * ELECTION_SEED_COUNT)
         .for_each(|seed| assert_timely(&FAILING_PROPOSERS.measure_latencies(seed).rounds[12..]));
 }
 

@@ -209,6 +209,11 @@ impl PositionState {
         // Without a fork, a view that expires indicates a queue or a failed source, which has its own timeout.
         if !self.timeout_values.is_empty() && instance.candidates.len() != 1 {
             collector.record_fork(context, position);
+        } else if replica.get_signer().get_state(&instance.id).rules.get_view() > View(0)
+            && !is_overloaded(context)
+        {
+            // Others have seen a fork, and no outcome of a later view has a timeout.
+            collector.widen_position(position);
         }
         let random_peers =
             if is_retry { self.start_retry(context, replica, collector, instance) } else { Vec::new() };

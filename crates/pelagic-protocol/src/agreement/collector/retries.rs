@@ -66,7 +66,7 @@ impl Collector {
         attempt: u32,
         create_ticket: impl FnOnce(&Claim) -> Ticket,
     ) -> bool {
-        self.collections.entry(position).and_modify(|collection| collection.is_wide = true);
+        self.widen_position(position);
         self.start_election(context, position);
         let Some(collection) = self.collections.get_mut(&position) else { return false };
         let is_urgent = matches!(position, Position::Height(_)) && !is_overloaded(context);
@@ -95,6 +95,10 @@ impl Collector {
             context.send_message(committee.iterate_peers(), message.clone());
         }
         has_won || is_new_reserve
+    }
+
+    pub fn widen_position(&mut self, position: Position) {
+        self.collections.entry(position).and_modify(|collection| collection.is_wide = true);
     }
 
     /// Makes `position` wide and public. Its views have their own timeouts.
