@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, InstanceId};
+use pelagic_protocol::types::message::{Message, Wait};
+use pelagic_protocol::types::report;
 use pelagic_protocol::types::statement::Vote;
 use pelagic_simulator::overload::{
     Overload, Resource, measure_catch_up, measure_drain_time, measure_genesis, measure_handoff, start_chain,
@@ -231,6 +233,12 @@ fn check_reconnections_under_overload(seed: u64) -> u64 {
                 && height > max_height
             {
                 *copy_counts.entry((envelope.sender, envelope.recipient, height)).or_insert(0) += 1;
+            }
+            // A copy that the recipient has asked for is no repetition for a connection (C12).
+            if let Message::Wait(Wait { height, step: report::Step::Vote, is_request: true }) = message
+                && height > max_height
+            {
+                *copy_counts.entry((envelope.recipient, envelope.sender, height)).or_insert(0) -= 1;
             }
         }
     }
