@@ -37,7 +37,12 @@ pub struct Epoch {
 }
 
 #[derive(Default)]
-pub struct Epochs(BTreeMap<ControlLogId, Epoch>);
+pub struct Epochs {
+    epochs: BTreeMap<ControlLogId, Epoch>,
+    /// The newest epoch with a final height, if it was unknown then, and the sharings of those heights. The highest one
+    /// does not suffice, since both sharings of a refresh sign for a while.
+    early_finalized: (ControlLogId, Vec<Hash>),
+}
 
 impl Epoch {
     /// Returns the sharings that no final height has superseded, oldest first.
@@ -76,13 +81,17 @@ impl Epochs {
             running_index: None,
             abandoned_indices: BTreeSet::new(),
             activated: Vec::from_iter((sharing != Hash::ZERO).then_some(sharing)),
-            finalized: Vec::new(),
+            finalized: if self.early_finalized.0 == log {
+                self.early_finalized.1.clone()
+            } else {
+                Vec::new()
+            },
             highest_final: None,
             is_superseded: false,
             refreshed_at: None,
             is_refreshed_sharing_enabled: true,
         };
-        self.0.insert(log, epoch);
+        self.epochs.insert(log, epoch);
     }
 
     /// Activates the sharing of the highest final height of each ended log, if a jump has skipped its Activate. An unknown
@@ -90,7 +99,7 @@ impl Epochs {
     /// `find_ceremony` knows both.
     pub fn activate_skipped_refreshes(&mut self, mut find_ceremony: impl FnMut(Hash) -> Option<CeremonyId>) {
         for epoch in self
-            .0
+            .epochs
             .values_mut()
             .rev()
             .skip(1)
@@ -108,7 +117,7 @@ impl Epochs {
 
     /// Advances the head past the decided `entry`.
     pub fn record_entry(&mut self, entry: &Entry) {
-        let Some(epoch) = self.0.values_mut().next_back() else { return };
+        let Some(epoch) = self.epochs.values_mut().next_back() else { return };
         let index = epoch.entry_count;
         epoch.entry_count += 1;
         if entry.get_open_header().is_some() {
@@ -125,13 +134,13 @@ impl Epochs {
 
     /// Returns the first position that is not applied.
     pub fn get_head(&self) -> LogPosition {
-        let newest = self.0.last_key_value();
+        let newest = self.epochs.last_key_value();
         newest.map(|(log, epoch)| LogPosition { log: *log, index: epoch.entry_count }).unwrap_or_default()
     }
 
     /// Returns the position of the Open whose ceremony is running.
     pub fn get_running_position(&self) -> Option<LogPosition> {
-        let (log, epoch) = self.0.last_key_value()?;
+        let (log, epoch) = self.epochs.last_key_value()?;
         Some(LogPosition { log: *log, index: epoch.running_index? })
     }
 
@@ -142,11 +151,11 @@ impl Epochs {
 
     /// Returns whether a height is final under the sharing `root`.
     pub fn has_finalized(&self, root: &Hash) -> bool {
-        self.0.values().any(|epoch| epoch.has_finalized(root))
+        self.epochs.values().any(|epoch| epoch.has_finalized(root))
     }
 
     pub fn activate_refresh(&mut self, log: ControlLogId, root: Hash, now: Duration) {
-        self.0.entry(log).and_modify(|epoch| {
+        self.epochs.entry(log).and_modify(|epoch| {
             // A validator that joined the epoch through a certificate may know this sharing already.
             epoch.activated.retain(|other| *other != root);
             epoch.activated.push(root);
@@ -155,13 +164,20 @@ impl Epochs {
     }
 
     pub fn enable_refreshed_sharing(&mut self, log: ControlLogId) {
-        self.0.entry(log).and_modify(|epoch| epoch.is_refreshed_sharing_enabled = true);
+        self.epochs.entry(log).and_modify(|epoch| epoch.is_refreshed_sharing_enabled = true);
     }
 
     /// Supersedes the sharings that precede that of the final certificate `body`.
     pub fn record_final(&mut self, body: &CertificateBody) {
         let (final_log, root) = (ControlLogId::from_epoch(body.epoch), Bytes(body.transcript_root));
-        for (log, epoch) in self.0.range_mut(..=final_log) {
+        if !self.epochs.contains_key(&final_log) {
+            let (early_log, roots) = &mut self.early_finalized;
+            if *early_log < final_log {
+                (*early_log, *roots) = (final_log, Vec::new());
+            }
+            roots.extend((*early_log == final_log && !roots.contains(&root)).then_some(root));
+        }
+        for (log, epoch) in self.epochs.range_mut(..=final_log) {
             if *log < final_log {
                 epoch.is_superseded = true;
                 continue;
@@ -174,15 +190,15 @@ impl Epochs {
     }
 
     pub fn remove_before(&mut self, oldest_log: ControlLogId) {
-        self.0.retain(|log, _| *log >= oldest_log);
+        self.epochs.retain(|log, _| *log >= oldest_log);
     }
 
     pub fn find_epoch(&self, log: ControlLogId) -> Option<&Epoch> {
-        self.0.get(&log)
+        self.epochs.get(&log)
     }
 
     pub fn iterate_epochs(&self) -> impl Iterator<Item = (ControlLogId, &Epoch)> {
-        self.0.iter().map(|(log, epoch)| (*log, epoch))
+        self.epochs.iter().map(|(log, epoch)| (*log, epoch))
     }
 }
 
@@ -212,6 +228,24 @@ mod tests {
             epochs.record_final(&CertificateBody { transcript_root: roots[root].0, ..body });
             assert_eq!(epochs.find_epoch(log).unwrap().get_live_sharings(), &roots[expected..]);
         }
+    }
+
+    #[test]
+    fn height_that_is_final_before_its_epoch_is_known_supersedes_the_earlier_sharing() {
+        let (fixture, mut epochs, log) = (Fixture::new(4), Epochs::default(), ControlLogId(1));
+        let [old, new] = [1, 2].map(|byte| Bytes([byte; 32]));
+        for (height, root) in [(2, new), (3, old)] {
+            let body = fixture.create_final(height).into_inner().body;
+            epochs.record_final(&CertificateBody { transcript_root: root.0, ..body });
+        }
+        epochs.insert_epoch(
+            log,
+            fixture.genesis.committee.clone(),
+            old,
+            &fixture.keys[0].derive_public_keys(),
+        );
+        epochs.activate_refresh(log, new, Duration::ZERO);
+        assert_eq!(epochs.find_epoch(log).unwrap().get_live_sharings(), [new]);
     }
 
     #[test]
