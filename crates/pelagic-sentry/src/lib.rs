@@ -9,6 +9,8 @@
 //!   third party has opened.
 //! - N2: a sentry has no static key. Its validator does not trust it, and bounds whatever it can cause.
 //! - N3: [`Sentries`] sends packets only to the configured socket addresses.
+//! - N4: the validator receives datagrams only from those. Otherwise a member could find it, by sending its own session's
+//!   datagrams to candidate addresses and awaiting an answer.
 
 mod client;
 mod control;
@@ -19,7 +21,7 @@ mod server;
 #[cfg(test)]
 mod tests;
 
-pub use self::client::{MAX_SENTRY_COUNT, SOCKETS_PER_SENTRY, Sentries};
+pub use self::client::{MAX_SENTRY_COUNT, SOCKETS_PER_SENTRY, Sentries, bind_tunnel_socket};
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::check_sentry_input;
 pub use self::server::{ListenError, Sentry, SentryOptions};

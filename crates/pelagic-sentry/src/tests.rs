@@ -18,7 +18,7 @@ use crate::datagram::DatagramEncoder;
 use crate::fuzzing::check_sentry_input;
 use crate::{Sentries, Sentry, SentryOptions};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 const VALIDATOR_SECRET: [u8; 32] = [1; 32];
 const ANY_PORT: &str = "127.0.0.1:0";
 

@@ -1,8 +1,9 @@
 //! Binds a validator's sockets.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use pelagic_http::bind_listener;
+use pelagic_sentry::bind_tunnel_socket;
 use pelagic_transport::bind_datagram_socket;
 use rustix::io::Errno;
 
@@ -27,11 +28,7 @@ impl Listeners {
             })?;
             (Some(peer), datagrams)
         } else {
-            let ip: IpAddr = match sentries.iter().all(SocketAddr::is_ipv4) {
-                true => Ipv4Addr::UNSPECIFIED.into(),
-                false => Ipv6Addr::UNSPECIFIED.into(),
-            };
-            let datagrams = bind_datagram_socket((ip, 0).into());
+            let datagrams = bind_tunnel_socket(&sentries);
             (None, datagrams.map_err(NodeError::attribute_to_operation("bind a UDP socket for `sentries`"))?)
         };
         let client = open_listener("client_listen", config.client_listen)?;

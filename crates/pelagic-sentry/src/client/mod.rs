@@ -1,6 +1,7 @@
 //! The validator's end of the tunnel.
 
 mod session;
+mod socket;
 mod supervision;
 
 use std::collections::HashMap;
@@ -23,6 +24,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use self::session::Session;
+pub use self::socket::bind_tunnel_socket;
 use crate::control::{Answer, Hello, MAX_ADDRESS_COUNT, Request};
 
 /// The most sentries of one validator. A sentry resolves a name to at most as many addresses.
