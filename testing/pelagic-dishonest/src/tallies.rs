@@ -18,12 +18,23 @@ fn invert_scores(scores: &[u8]) -> Vec<u8> {
     scores.iter().map(|score| 100 - score).collect()
 }
 
+fn sign_inverse(context: &Context, epoch: u64, scores: &[u8]) -> Tally {
+    let scores = invert_scores(scores);
+    let claim = Tally::build_claim(epoch, &scores).hash_to_curve(&context.genesis.hash);
+    Tally { scores, signature: Ticket(Bytes(sign_message(&context.keys.vote_key, &claim).to_bytes())) }
+}
+
 /// Returns the tallies to propose for `segment` instead of the `encoded` ones.
 fn select_tallies(context: &mut Context, segment: u64, encoded: &[u8]) -> Option<Vec<u8>> {
     let height = *context.genesis.schedule.get_segment_layout().compute_heights(segment)?.end();
     let committee = context.load_committee(Position::Height(Height(height)))?;
-    let tallies = TallySet::decode(encoded, committee.get_size())?;
+    let mut tallies = TallySet::decode(encoded, committee.get_size())?;
     let medians = tallies.build_report(0, &committee, [0; 32])?.scores;
+    // No strategy alters a message to this validator itself, so its own tally is still true.
+    if let Some(own_index) = committee.find_index(&context.own_peer) {
+        let epoch = context.genesis.schedule.compute_epoch(height);
+        tallies.0.insert(own_index, sign_inverse(context, epoch, &medians));
+    }
     let mut tallies = Vec::from_iter(tallies.0);
     tallies.sort_by_key(|(_, tally)| {
         let differences = tally.scores.iter().zip(&medians).map(|(score, median)| score.abs_diff(*median));
@@ -45,10 +56,7 @@ impl Strategy for FalseTallies {
             match &mut **message {
                 SegmentMessage::Tally { epoch, tally: Some(tally) }
                 | SegmentMessage::LeaverTally { epoch, tally } => {
-                    let scores = invert_scores(&tally.scores);
-                    let claim = Tally::build_claim(*epoch, &scores).hash_to_curve(&context.genesis.hash);
-                    let signature = Ticket(Bytes(sign_message(&context.keys.vote_key, &claim).to_bytes()));
-                    *tally = Tally { scores, signature };
+                    *tally = sign_inverse(context, *epoch, &tally.scores);
                 }
                 SegmentMessage::Proposal { segment, tallies, .. } => {
                     *tallies = tallies.take().and_then(|encoded| select_tallies(context, *segment, &encoded))

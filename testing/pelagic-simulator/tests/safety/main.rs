@@ -30,5 +30,6 @@ mod rosters;
 mod scrubs;
 mod secrets;
 mod support;
+mod tallies;
 mod unfinished_ceremonies;
 mod unserved_bundles;
