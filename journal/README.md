@@ -184,6 +184,8 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Tests of relay freshness, secrets, streams and the storage port, before 0.4](reviews/relays-secrets-and-streams.md)
 - [Review of the identity life cycle](reviews/identity-life-cycle.md)
 - [Identities, readiness and the upgrade on real processes](reviews/identities-on-processes.md)
+- [Tests of the participation report, sentries and the erasure watermark](reviews/participation-and-sentries.md)
+- [The reproductions of bugs 1 to 126 on 0.4](reviews/reproductions-on-0.4.md)
 - [Review of the message gateway](reviews/message-gateway.md)
 - [Review of agreement and durability, before 0.3](reviews/safety-review-agreement.md)
 - [Fifth pass over keys and retirement, before 0.3](reviews/safety-review-fifth-pass-keys.md)
