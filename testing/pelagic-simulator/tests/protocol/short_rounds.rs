@@ -1,5 +1,6 @@
 //! Rounds that are shorter than a height's latency, with the default settings, in three regions.
 
+use std::thread;
 use std::time::Duration;
 
 use pelagic_simulator::short_rounds::{Condition, ThroughputReport};
@@ -54,5 +55,7 @@ fn assert_throughput_under_overload(seed: u64) {
 
 #[test]
 fn throughput_does_not_fall_as_the_overload_grows() {
-    (0..5).for_each(assert_throughput_under_overload);
+    thread::scope(|scope| {
+        (0..5).for_each(|seed| drop(scope.spawn(move || assert_throughput_under_overload(seed))))
+    });
 }
