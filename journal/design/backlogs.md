@@ -63,4 +63,7 @@ The window is 8, since with 4 two tests of bursts under jitter exceeded 2 s. On 
 
 ## What remains
 
+With all parts, 16 simulated members drain the outage of 60 s in 6.3 s, with 8.1 packets per height instead of 30.3. Processes were measured only with runs and batches,
+before the collectors' repair: 250 heights of 49 members on 8 cores without IFMA took 14.6 to 18.8 s, against 17.2 to 21.3 s. That is 6 to 7 core-ms per height, about five times the floor.
+
 Saturation does not move a lease, so one member may still collect two steps. A start without standing collectors costs several seconds on a slow link, since nearly every member becomes one.
