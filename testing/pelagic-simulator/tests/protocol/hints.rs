@@ -7,10 +7,13 @@ use pelagic_simulator::{Parameters, Simulation};
 use crate::support::{get_agreement, record_traffic, stop_chain_at};
 
 #[test]
-fn each_combined_outcome_carries_a_hint_from_the_minimum_committee_size() {
-    for (min_hinted_committee_size, expected) in [(4, true), (5, false)] {
+fn each_combined_outcome_carries_a_hint_from_the_minimum_committee_size_or_at_short_rounds() {
+    for (min_hinted_committee_size, round_interval_ms, expected) in
+        [(4, 500, true), (5, 500, false), (5, 10, true)]
+    {
         let config = Config { min_hinted_committee_size, ..Config::default() };
-        let mut simulation = Simulation::new(Parameters { config, ..Parameters::new_fault_free(1) });
+        let mut simulation =
+            Simulation::new(Parameters { config, round_interval_ms, ..Parameters::new_fault_free(1) });
         stop_chain_at(&mut simulation, 1);
         let traffic = record_traffic(&mut simulation, |_| true);
         stop_chain_at(&mut simulation, 2);

@@ -18,6 +18,14 @@ use crate::replica::{Progress, VerifiedOutcome};
 
 /// How long a collector ignores a member that sent an invalid signature, unless certification stalls.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(600);
+/// With such rounds, verifying without hints would take a third of a core without IFMA.
+const MAX_SHORT_ROUND_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A hint triples the size of an outcome. A small committee may have slow links, unless its rounds are short.
+fn is_hint_worthwhile(context: &Context, committee: &Committee) -> bool {
+    committee.get_size() >= context.config.min_hinted_committee_size
+        || context.genesis.schedule.round_interval <= MAX_SHORT_ROUND_INTERVAL
+}
 
 #[derive(Default)]
 pub(super) struct Combination {
@@ -72,8 +80,7 @@ impl Combination {
                 interpolator: &mut self.interpolator,
             });
         // A batch verifies faster without hints, and twice as many outcomes then fit a datagram.
-        let creates_hint =
-            committee.get_size() >= context.config.min_hinted_committee_size && !context.is_batching();
+        let creates_hint = is_hint_worthwhile(context, committee) && !context.is_batching();
         let (hasher, rng) = context.get_hasher_and_rng();
         let (combined, invalid_senders) =
             combine_subject(hasher, rng, subject, signatures, committee, keys, creates_hint);
