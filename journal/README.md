@@ -116,6 +116,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Point hints, derived sub-shares and proofs in bundles](design/point-hints.md)
 - [The field backend for one signature at a time](design/single-pairing-backend.md)
 - [Arithmetic without IFMA](design/arithmetic-without-ifma.md)
+- [The cost of a height](design/cost-of-a-height.md)
 - [Combining 267 partial signatures](design/threshold-combination.md)
 - [SHA-256, ChaCha20-Poly1305 and X25519](design/transport-primitives.md)
 - [Verification hints and the table of vote keys](design/verification-hints.md)
@@ -162,6 +163,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Cryptography benchmark and timing-leak test](measurements/cryptography-benchmark.md)
 - [Full-scale runs](measurements/full-scale-runs.md)
 - [400 validators on one machine](measurements/one-machine.md)
+- [One machine and Commonware Simplex, on 0.4.0-pre](measurements/one-machine-0.4.md)
 - [Reads against nginx](measurements/range-reads.md)
 - [Measuring on many machines](measurements/regional-measurement.md)
 - [Runs in regions on the way to 0.4](measurements/regions-0.4.md)

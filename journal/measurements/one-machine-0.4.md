@@ -1,0 +1,63 @@
+# One machine, on 0.4.0-pre
+
+`pelagic bench --devnet --churn 0 --epoch-length 43200 --phase-window-ms 4000` on a virtual machine with 32 EPYC cores without IFMA, and one disk (ext4 without a journal).
+Each series had a new machine. *Steal* is the time that its cores waited for the host, in core-seconds per run of all settings. Latency is p50 / p99 in ms, and cost is per height and validator.
+With 30 heights or fewer, p99 is the maximum.
+
+## Against 0.3.0
+
+The build is 0abeadc9 with the collectors' repair of missing signatures, and hints at short rounds. It precedes the batching of a backlog. The runs alternated.
+The last row has four members on tmpfs, with a preloaded library that makes each sync sleep. It ran beside the row above it.
+
+| 0.4.0-pre | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| steal | 1,242 | 203 | 5 |
+| 400 at 500 ms, 30 heights | 19,226 / 22,026 | 151 / 261 | 93 / 125 |
+| its core-ms; KiB | 19.2; 68 | 7.9; 4.0 | 6.1; 3.9 |
+| its busiest main thread; the median one, ms per round | 57; 27 | 44; 6.1 | 21; 4.8 |
+| its genesis, s | 60 | 33 | 29 |
+| 200 at 100 ms, 100 heights | 90 / 133 | 64 / 84 | 50 / 66 |
+| its core-ms; KiB; syncs | 5.4; 3.1; 3.1 | 4.6; 3.0; 3.1 | 4.2; 2.9; 3.1 |
+| 16 at 5 ms, 600 heights | 10,261 / 12,331 | 76 / 302 | 39 / 208 |
+| 50 ms syncs, 16 heights | 218 / 239 | 213 / 217 | 212 / 216 |
+
+| 0.3.0 | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| steal | 3,181 | 97 | 420 |
+| 400 at 500 ms | no chain in 150 s | 228 / 325 | 296 / 346 |
+| its core-ms; KiB | | 11.8; 20 | 14.0; 20 |
+| its busiest main thread; the median one | | 56; 8.6 | 65; 10.0 |
+| its genesis, s | | 67 | 83 |
+| 200 at 100 ms | no result in 70 s | 244 / 333 | 286 / 1,029 |
+| its core-ms; KiB; syncs | | 8.7; 20; 8.6 | 8.4; 20; 7.3 |
+| 16 at 5 ms | 6,998 / 11,732 | 1,555 / 2,448 | 1,036 / 1,628 |
+| 50 ms syncs | 404 / 474 | 368 / 376 | 366 / 372 |
+
+In run 1 the host took a quarter of the cores' time, and 400 members collapsed: they sent 17 times their usual bytes. That run was not traced.
+In a later series, with about a quarter of the busy time stolen, 16 members at 5 ms fell seconds behind in three of four runs.
+
+## Earlier builds, with little steal
+
+| | 400 at 500 ms | core-ms | 200 at 100 ms | core-ms | 16 at 5 ms |
+| --- | --- | --- | --- | --- | --- |
+| 93829122 | 110 / 119 | 8.8 | 53 / 62, 52 / 59 | 4.6, 4.4 | 394 / 723 |
+| The first [changes](../design/cost-of-a-height.md), with hints at 16 | 103 / 111 | 8.1 | 54 / 62, 50 / 57 | 4.5, 4.1 | 33 / 74 |
+| The same on tmpfs | 74 / 85 | 7.6 | 37 / 43 | 3.6 | 20 / 31 |
+
+16 at 5 ms later had a p99 of 208 and 225 in calm runs, with a mean receipt step of 29 instead of 9 ms. The cause is unknown. The collectors' rules and the limit on inline commits had both changed.
+A comparison of the two limits was inconclusive, because of steal.
+
+## Commonware Simplex
+
+Version 2026.10.0 with MinSig, a stable leader, one worker thread and no optimistic views, one process per validator. Three alternating runs of 20 blocks, 500 ms apart, on the same disk.
+Simplex is timed to each validator's synced finalization, and Pelagic to a verifying client. Steal was 99, 43 and 3.
+
+The build is 52aa0bcb with an early version of the collectors' repair, and with `min_hinted_committee_size` 16. So the rows of 49 had hints, which the default does not send.
+Without them, a member needs about 1.4 core-ms more by calculation.
+
+| | p50 | p99 | core-ms | kB |
+| --- | --- | --- | --- | --- |
+| 49, Pelagic | 28, 32, 24 | 35, 42, 29 | 6.1, 6.7, 5.4 | 3.5 |
+| 49, Simplex | 50, 52, 47 | 60, 64, 56 | 22.4, 23.0, 21.3 | 23.7 |
+| 100, Pelagic | 37, 40, 37 | 45, 55, 45 | 6.5, 7.2, 6.4 | 3.7 |
+| 100, Simplex | 132, 125, 122 | 193, 201, 173 | 38.4, 37.4, 37.5 | 48.9 |
