@@ -35,9 +35,10 @@ impl Strategy for BadSignatures {
                 })
                 .map(|index| if index % 2 == 1 { generator.negate() } else { generator }),
         };
-        if let Some((offset, encoded)) = offset.zip(outgoing.get_signature_point_mut()) {
-            let point =
-                G1Affine::from_uncompressed_unchecked(&encoded.0).expect("the validator's own signature");
+        // A replayed signature of another dishonest member may be malformed already.
+        if let Some((offset, encoded)) = offset.zip(outgoing.get_signature_point_mut())
+            && let Ok(point) = G1Affine::from_uncompressed_unchecked(&encoded.0)
+        {
             encoded.0 = point.to_projective().add_point(&offset).to_affine().to_uncompressed();
         }
         context.forward_message(outgoing);
