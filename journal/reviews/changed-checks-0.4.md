@@ -12,6 +12,7 @@ A verdict rests on that reading, unless it gives a result. Tests that were only 
 | The launcher of `testing/checks` (1b271343) | Its seed selected the order, times and targets of the faults. No scenario did. | `[[episodes]]`, `--seed` and `long/random-faults.toml`. Like the launcher, CI does not run it. The absence through three handoffs stays a fixed scenario. An episode does not wait for the previous one's recovery, so each has an epoch. |
 | `oversized-chunks` (1f2829c1) | The chain had come to wait for every share. The heights that were late in 0.3.0 were those before the `q`-th share, so a figure without them is not comparable. | `starts_at_first_share` starts it 2 s after the first share again. Nobody has run that with 400 members. |
 | Late responses in `ceremony_attacks/downloads.rs` | The limit rose from 1 to 1.5 s for three sizes, but the mean of four seeds replaced it only for 7 members. | 4 and 16 members have 1 s again; their delays were 0.11 and 0 s. |
+| Seed 1733 of the mutations' baseline (4f85da4c) | It was an expected failure, and had come to be skipped. Its backlog now drains, but 74 of its 2,564 heights exceed 2 s. | It must fail with P6, so the known issue has a test. |
 
 ## Still weaker
 
@@ -37,6 +38,7 @@ A verdict rests on that reading, unless it gives a result. Tests that were only 
 | `reconnections_repeat_only_the_lowest_heights…` | It subtracts one copy per request of a collector, and has four seeds instead of two. |
 | `block_jitter_causes_no_retry` | It leaves out the genesis, which has no block, and has three seeds instead of one. |
 | `burst_of_40_blocks…` allows 0.6 of a single height's messages, for 0.5 | It gained an absolute bound. The single height became cheaper. |
-| Ceremonies on the slowest links, the first handoff on slow links, the throughput under overload, and seed 1733 | Each was an expected failure for a while. The strict forms pass again, and their weaker companions are gone. New draws have changed seed 1733, so two directed tests keep its kind of restart. |
+| Ceremonies on the slowest links, the first handoff on slow links, and the throughput under overload | Each was an expected failure for a while. The strict forms pass again, and their weaker companions are gone. |
+| `failing_proposers_delay_no_fork_after_the_first` searches five times as many seeds | It is an expected failure, and a known issue. Its limit is unchanged. |
 | A stall opens 33 idle streams instead of all 200 (658a18dd) | That is T17's purpose. A failure of all datagrams must still open all. With 49 processes, exactly `q` and blocked datagrams, the slowest height took 1.5 s. |
 | `finality_is_timely_on_slow_disks` keeps its data in memory (8dcceeaa) | The injected delay, the limit and the seed are unchanged. |
