@@ -36,6 +36,21 @@ The last row has four members on tmpfs, with a preloaded library that makes each
 In run 1 the host took a quarter of the cores' time, and 400 members collapsed: they sent 17 times their usual bytes. That run was not traced.
 In a later series, with about a quarter of the busy time stolen, 16 members at 5 ms fell seconds behind in three of four runs.
 
+## With batched backlogs
+
+94cce9e1 alternated with 93829122, in this order, with 60 heights at 400 and 2,000 at 16. The wait is the time for which the sandbox's cores waited for their host's, in a run of about 100 s.
+
+| Build | Wait, core-s | 400 at 500 ms | core-ms | 16 at 5 ms |
+| --- | --- | --- | --- | --- |
+| 93829122 | 883 | 3,972 / 8,355 | 22.1 | 5,791 / 12,198 |
+| 94cce9e1 | 440 | 158 / 295 | 9.0 | 208 / 1,022 |
+| 93829122 | 269 | 143 / 298 | 10.3 | 321 / 2,259 |
+| 94cce9e1 | 230 | 100 / 276 | 6.7 | 10 s of heights were not final in 30 s; not traced |
+| 93829122 | 1 | 102 / 118 | 8.0 | 341 / 2,138 |
+| 94cce9e1 | 2 | 96 / 118 | 6.4 | 32 / 215 |
+
+The new build did not collapse at 400, but neither did it meet the worst steal. So these runs do not show that the collapse above is gone.
+
 ## Earlier builds, with little steal
 
 | | 400 at 500 ms | core-ms | 200 at 100 ms | core-ms | 16 at 5 ms |

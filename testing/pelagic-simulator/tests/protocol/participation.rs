@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pelagic_certificate::ParticipationBody;
 use pelagic_dishonest::Behavior;
-use pelagic_protocol::types::message::{Message, SegmentMessage};
-use pelagic_protocol::types::statement::contains_index;
+use pelagic_protocol::types::message::{AgreementMessage, Message, SegmentMessage, Subject};
+use pelagic_protocol::types::statement::{Statement, contains_index};
 use pelagic_protocol::types::store::StoredSegments;
 use pelagic_segment::Seal;
 use pelagic_simulator::{Geography, Parameters, Role, Simulation};
@@ -182,4 +182,36 @@ fn late_tallies_still_make_a_report_and_lost_ones_delay_only_the_seal() {
     record_traffic(&mut simulation, is_no_tally);
     assert_eq!(wait_for_report(&mut simulation, 0, 1), None);
     assert_eq!(simulation.get_counter("late_heights"), 0);
+}
+
+fn is_vote(message: &Message) -> bool {
+    matches!(message, Message::Agreement(message)
+        if matches!(**message, AgreementMessage::Signature { subject: Subject::Statement(Statement::Vote(_)), .. }))
+}
+
+/// Returns the score of member 6, which is down for 30% of the epoch. Meanwhile `withholder_count` members send their votes
+/// only to each other.
+fn score_partial_absence(withholder_count: usize) -> u8 {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 400, ..create_parameters(10) });
+    wait_for_height(&mut simulation, 100);
+    simulation.crash_node(6);
+    let withholders = 10 - withholder_count..10;
+    simulation.set_message_filter(move |envelope| {
+        !withholders.contains(&envelope.sender)
+            || withholders.contains(&envelope.recipient)
+            || !Message::decode(&envelope.payload).is_ok_and(|message| is_vote(&message))
+    });
+    wait_for_height(&mut simulation, 220);
+    simulation.set_message_filter(|_| true);
+    simulation.start_node(6);
+    wait_for_report(&mut simulation, 0, 0).unwrap().scores[6]
+}
+
+/// Expected to fail: "Hidden absences" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the score rises")]
+fn withheld_votes_do_not_raise_the_score_of_a_partly_absent_member() {
+    let [control_score, score] = [0, 3].map(score_partial_absence);
+    assert!(control_score <= 80, "control_score is {control_score}");
+    assert!(score <= control_score + 10, "the score rises from {control_score} to {score}");
 }
