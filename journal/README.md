@@ -178,6 +178,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Coordinated schedules that grow a backlog](reviews/backlog-review.md)
 - [Review of the checks that changed since 0.2](reviews/changed-checks.md)
 - [Review of the checks that 0.4 changed](reviews/changed-checks-0.4.md)
+- [Promise check of 0.4](reviews/promise-check-0.4.md)
 - [An independent attempt to block a handoff](reviews/handoff-review.md)
 - [Independent check](reviews/independent-check.md)
 - [An adversarial review of the 0.2 protocol](reviews/protocol-review.md)
