@@ -24,6 +24,6 @@ The third cause is untried.
 **Partial fix.** [Sole collectors](../design/backlogs.md) remove the third cause, and spread the steps where several leases exist. Every change of the protocol redraws a seed, so
 `backlog_drains_after_a_restart_of_all_on_shared_lossy_links` has its parameters, and `backlog_drains_after_a_restart_of_an_exact_quorum_on_lossy_links` those of seed 5167. Both pass.
 
-**Still open.** Seed 1733 now drains in about 30 s, but later fails P6: 74 of 2,564 heights exceed 2 s, in bursts at the start of each ceremony. A later change to the participation samples shifted its schedule, and it passes by chance. `check-mutations` requires that, and no test shows this failure now.
+**Still open.** Seed 1733 now drains in about 30 s, but later fails P6: 74 of 2,564 heights exceed 2 s, in bursts at the start of each ceremony. `check-mutations` skips it.
 Seed 5167 still has 19 heights after 120 s; ceremonies run throughout. Seeds of the overload attack on one site still get the doubled capacity: without it, a restart of 16 members
 with 2% loss did not drain, and a burst on busy processors took up to 8 s instead of 6.

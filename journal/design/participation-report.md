@@ -71,8 +71,9 @@ On a devnet of 7 with one leaver per epoch, all five reports had 7 witnesses and
 Each of these mutations fails a test: unverified tallies, the minimum for the median, no refusal of a seal without a report, no stored counts, no abstention, no `LateVote`, no tally from a leaver,
 and the eviction of open samples. The leaver's test first passed without its message, because the first proposer can still reach a leaver for one round.
 
-## A hidden absence
+## Open: a hidden absence
 
-A tester found by reading that a witness omitted each height with fewer than `q` votes. In the simulator, three of ten members that vote only to each other raised a fourth's score from 75 to 100.
-The threshold is now half of the members, and `withheld_votes_do_not_raise_the_score_of_a_partly_absent_member` passes. `f + 1` would let `f` members make one honest witness's outage count.
-With half, that witness must still hear a sixth of the honest members. A backlog in which a third to a half of the members skip the witnesses now counts against them; that was not measured.
+A tester found by reading that a witness omits each height with fewer than `q` votes. In the simulator, three of ten members that vote only to each other raised a fourth's score from 75 to 100.
+`withheld_votes_do_not_raise_the_score_of_a_partly_absent_member` is the expected failure. c1089bf5 counts a sample from half of the votes, and passes that test. It was reverted, because on it seed 337 of `disk-losses` fails S5 ("node 3 sent, before its state was
+durable", a vote quorum). The change touches no signature, so it has probably only exposed a fault of the product or the checker. That is untraced. A threshold of `f + 1` would let `f` members and one honest witness's partial outage lower an honest score.
+A witness could instead abstain for a member whose omitted heights could change its tally, which turns the wrong score into a missing report.

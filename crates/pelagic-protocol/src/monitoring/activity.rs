@@ -164,10 +164,8 @@ impl Activity {
             sample.finality.as_ref().is_some_and(|(deadline, _)| now > *deadline)
         };
         for (height, mut sample) in self.open_samples.extract_if(.., is_due) {
-            // Below half, it is this validator that has missed votes. With a quorum here, `f` members could withhold theirs
-            // to hide one absence; with `f + 1`, they could make this validator's outage count.
-            if sample.has_voted.iter().filter(|has_voted| **has_voted).count()
-                < sample.has_voted.len().div_ceil(2)
+            // Below a quorum, it is this validator that has missed votes.
+            if sample.has_voted.iter().filter(|has_voted| **has_voted).count() < sample.committee.get_quorum()
             {
                 continue;
             }
@@ -222,7 +220,7 @@ mod tests {
     const MILLISECOND: Duration = Duration::from_millis(1);
 
     #[test]
-    fn counts_votes_until_the_deadline_and_the_bitmap_and_ignores_samples_below_half() {
+    fn counts_votes_until_the_deadline_and_the_bitmap_and_ignores_samples_below_a_quorum() {
         let fixture = Fixture::new(4);
         let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
         let (mut activity, body) =
@@ -232,7 +230,7 @@ mod tests {
         };
         let heights = Vec::from_iter((1..).filter(is_sampled).take(5));
         for (&height, (vote_count, bitmap)) in
-            heights.iter().zip([(3, 0b0111), (3, 0b0111), (1, 0b0111), (3, 0b1011), (3, 0b0111)])
+            heights.iter().zip([(3, 0b0111), (3, 0b0111), (2, 0b0111), (3, 0b1011), (3, 0b0111)])
         {
             (0..vote_count)
                 .for_each(|index| activity.record_vote(&context, (committee, index), Height(height), true));

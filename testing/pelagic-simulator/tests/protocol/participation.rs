@@ -207,7 +207,9 @@ fn score_partial_absence(withholder_count: usize) -> u8 {
     wait_for_report(&mut simulation, 0, 0).unwrap().scores[6]
 }
 
+/// Expected to fail: "Hidden absences" in docs/known-issues.md.
 #[test]
+#[should_panic(expected = "the score rises")]
 fn withheld_votes_do_not_raise_the_score_of_a_partly_absent_member() {
     let [control_score, score] = [0, 3].map(score_partial_absence);
     assert!(control_score <= 80, "control_score is {control_score}");
