@@ -132,6 +132,7 @@ impl Checker {
             && !matches!(message, Message::Request(_))
         {
             self.costs.check_message(cluster, &self.log, envelope.sender, &[envelope.recipient], &message);
+            self.signatures.record_quorums(&message);
         }
     }
 
@@ -286,7 +287,7 @@ impl Checker {
             self.signatures.check_message(cluster, &self.log, &self.ledger, index, recipients, &message);
             self.check_decisions(cluster);
         } else {
-            self.signatures.record_quorum(&message);
+            self.signatures.record_quorums(&message);
         }
     }
 

@@ -11,7 +11,7 @@ use pelagic_protocol::types::message::{
 use pelagic_protocol::types::object::{ObjectId, ObjectKind, Origin};
 use pelagic_protocol::types::record::Record;
 use pelagic_protocol::types::sharing::Sharing;
-use pelagic_protocol::types::statement::{Statement, Value, Vote, contains_index};
+use pelagic_protocol::types::statement::{QuorumCertificate, Statement, Value, Vote, contains_index};
 use pelagic_protocol::{Bytes, Committee, Hash, SecretName};
 use pelagic_protocol::{list_skipping_members, load_ceremony};
 
@@ -33,7 +33,7 @@ pub(super) struct Signatures {
     acknowledgements: BTreeSet<(usize, CeremonyId, u16)>,
     /// The acknowledgement that each `(node, ceremony, recipient)` has sent.
     sent_acknowledgements: BTreeMap<(usize, CeremonyId, usize), Bytes<96>>,
-    /// The aggregate signature of each quorum that a correct node has sent as an outcome.
+    /// The aggregate signature of each quorum that any node has sent.
     sent_quorums: BTreeSet<Bytes<48>>,
     /// The nodes whose current process has finished recovery.
     recovered: BTreeSet<usize>,
@@ -109,13 +109,9 @@ impl Signatures {
         }
     }
 
-    /// Notes the quorum in the `message` of a faulty node, which a correct one may then pass on.
-    pub fn record_quorum(&mut self, message: &Message) {
-        if let Message::Agreement(message) = message
-            && let AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } = &**message
-        {
-            self.sent_quorums.insert(quorum.signature);
-        }
+    /// Notes the quorums in the `message` of a faulty node, which a correct one may then pass on.
+    pub fn record_quorums(&mut self, message: &Message) {
+        self.sent_quorums.extend(list_quorums(message).iter().map(|quorum| quorum.signature));
     }
 
     /// Checks S5 to S9 for a `message` of the correct node `index`.
@@ -151,19 +147,14 @@ impl Signatures {
             }
         }
         // A later sender only passes a quorum on, perhaps after losing its disk.
-        if let Message::Agreement(message) = message
-            && let AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } = &**message
-            && (matches!(quorum.statement, Statement::LegacyTimeout { .. })
-                || !self.sent_quorums.insert(quorum.signature))
-        {
-            return;
-        }
+        let mut new_quorums = list_quorums(message);
+        new_quorums.retain(|quorum| self.sent_quorums.insert(quorum.signature));
         let sender = Sender { index, node: &cluster.nodes[index], cluster, log, ledger, signatures: self };
         let is_durable = match message {
             Message::Agreement(message) => sender.is_agreement_durable(message),
             Message::Ceremony(message) => sender.is_contribution_durable(recipients, message),
             _ => true,
-        };
+        } && new_quorums.into_iter().all(|quorum| sender.is_quorum_durable(quorum));
         assert!(is_durable, "S5: node {index} sent, before its state was durable, {message:?}");
         // A snapshot can supersede a record that was never written.
         if let Some(vote) = find_signed_vote(message) {
@@ -266,16 +257,18 @@ impl Sender<'_> {
                 self.check_receipt(certificate.0.body.height);
                 true
             }
-            // A collector's own signature leaves only as part of its quorum.
-            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } => {
-                let log = self.cluster.genesis.schedule.compute_log(message.get_position());
-                let committee = self.log.get_committees().get(log.0 as usize);
-                let member = committee.and_then(|committee| committee.find_index(&self.node.get_peer()));
-                !member.is_some_and(|member| contains_index(&quorum.bitmap, member))
-                    || self.is_statement_durable(quorum.statement)
-            }
             _ => true,
         }
+    }
+
+    /// A collector's own signature leaves only as part of its quorum.
+    fn is_quorum_durable(&self, quorum: &QuorumCertificate) -> bool {
+        let log = self.cluster.genesis.schedule.compute_log(quorum.statement.get_instance().get_position());
+        let committee = self.log.get_committees().get(log.0 as usize);
+        let member = committee.and_then(|committee| committee.find_index(&self.node.get_peer()));
+        !member.is_some_and(|member| contains_index(&quorum.bitmap, member))
+            || matches!(quorum.statement, Statement::LegacyTimeout { .. })
+            || self.is_statement_durable(quorum.statement)
     }
 
     fn is_contribution_durable(&self, recipients: &[usize], message: &CeremonyMessage) -> bool {
@@ -386,6 +379,30 @@ fn find_committee<'a>(
     let log_id = cluster.genesis.schedule.compute_log(instance.get_position());
     let committee = log.get_committees().get(log_id.0 as usize);
     committee.unwrap_or_else(|| panic!("P3: node {index} signed in the unsealed log {log_id}"))
+}
+
+/// Returns the quorums in an agreement message or a status.
+fn list_quorums(message: &Message) -> Vec<&QuorumCertificate> {
+    let outcomes = match message {
+        Message::Status(status) => return status.quorums.iter().collect(),
+        Message::Agreement(message) => match &**message {
+            AgreementMessage::Outcome { outcome, .. } => std::slice::from_ref(outcome),
+            AgreementMessage::Signature { outcomes, .. }
+            | AgreementMessage::ViewEntry { outcomes, .. }
+            | AgreementMessage::Proposal { outcomes, .. } => outcomes,
+            AgreementMessage::Backup { .. } => &[],
+        },
+        _ => &[],
+    };
+    let mut quorums = Vec::from_iter(
+        outcomes
+            .iter()
+            .filter_map(|outcome| if let Outcome::Quorum(quorum) = outcome { Some(quorum) } else { None }),
+    );
+    if let Some(Subject::Certificate { quorum, .. }) = find_subject(message) {
+        quorums.push(quorum);
+    }
+    quorums
 }
 
 fn find_subject(message: &Message) -> Option<&Subject> {

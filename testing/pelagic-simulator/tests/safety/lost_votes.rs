@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::Position;
-use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Subject};
-use pelagic_protocol::{Block, Bytes, UnreadyReason};
+use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Outcome, Subject};
+use pelagic_protocol::{Block, Bytes, SecretName, UnreadyReason};
 use pelagic_simulator::{DiskLoss, Envelope, Parameters, Simulation};
 
+use crate::partition::{build_hidden_quorum, sign_subject};
 use crate::support::{
-    TIMEOUT, create_parameters, create_simulation, is_ready, list_unready_reasons, stop_chain_at,
-    wait_for_progress,
+    TIMEOUT, create_parameters, create_simulation, filter_messages, is_ready, list_secrets,
+    list_unready_reasons, send_dishonest_message, stop_chain_at, wait_for_progress,
 };
 
 const STEP_DURATION: Duration = Duration::from_secs(5);
@@ -54,6 +55,51 @@ fn restored_member_repeats_no_lost_vote_for_another_block() {
     }
     simulation.advance_time(STEP_DURATION);
     assert!(wait_for_progress(&mut simulation), "liveness: height 3 never becomes final");
+}
+
+#[test]
+fn member_passes_on_a_quorum_with_its_lost_vote() {
+    const RESTORED: usize = 2;
+    let mut simulation = create_simulation(48);
+    simulation.parameters.disk_losses = vec![DiskLoss::Rollback];
+    let drop_agreement = |envelope: &Envelope| !matches!(decode_message(envelope), Message::Agreement(_));
+    let inbox = filter_messages(&mut simulation, drop_agreement);
+    let parent_hash = simulation.get_certified_hash(2).unwrap();
+    let block = Block { height: 3, round: 5, block_hash: Bytes([1; 32]), parent_hash };
+    let backup = simulation.copy_disk(RESTORED);
+    for index in [1, RESTORED] {
+        simulation.submit_block(index, block).unwrap();
+    }
+    simulation.advance_time(STEP_DURATION);
+    let quorum = build_hidden_quorum(&simulation, &inbox, &block);
+    simulation.restore_disk(RESTORED, backup);
+    simulation.start_node(RESTORED);
+    simulation.advance_time(STEP_DURATION);
+
+    // The quorum first appears as the subject of a partial signature, and never as an outcome of its collector.
+    let find_sharing = |name: &String| match SecretName::parse_name(name)? {
+        SecretName::Share { root, .. } => Some(root),
+        _ => None,
+    };
+    let sharing = list_secrets(&simulation, RESTORED).iter().find_map(find_sharing).unwrap();
+    let partial =
+        sign_subject(&simulation, Subject::Certificate { quorum: quorum.clone(), sharing }).unwrap();
+    send_dishonest_message(&mut simulation, RESTORED, partial);
+    simulation.advance_time(Duration::from_millis(100));
+    let Message::Agreement(mut retry) =
+        sign_subject(&simulation, Subject::Statement(quorum.statement)).unwrap()
+    else {
+        panic!("a signature is an agreement message")
+    };
+    if let AgreementMessage::Signature { is_retry, .. } = &mut *retry {
+        *is_retry = true;
+    }
+    send_dishonest_message(&mut simulation, RESTORED, *retry);
+    simulation.advance_time(STEP_DURATION);
+    let expected = Outcome::from(&quorum);
+    assert!(inbox.take().into_iter().any(|(sender, message)| sender == RESTORED
+        && matches!(message, Message::Agreement(message)
+            if matches!(&*message, AgreementMessage::Outcome { outcome, .. } if *outcome == expected))));
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub const RESTARTED: usize = 2;
 pub const LAGGING: usize = 3;
 
 /// Returns the signature of [`DISHONEST`] on `subject`, in epoch 0.
-fn sign_subject(simulation: &Simulation, subject: Subject) -> Option<Message> {
+pub fn sign_subject(simulation: &Simulation, subject: Subject) -> Option<Message> {
     let (genesis, node) = (&simulation.genesis, &simulation.nodes[DISHONEST]);
     let secrets = node.get_store().read_secrets().unwrap();
     let (_, share) = secrets.iter().find(|(name, _)| name.starts_with("share-"))?;
