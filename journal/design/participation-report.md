@@ -71,9 +71,14 @@ On a devnet of 7 with one leaver per epoch, all five reports had 7 witnesses and
 Each of these mutations fails a test: unverified tallies, the minimum for the median, no refusal of a seal without a report, no stored counts, no abstention, no `LateVote`, no tally from a leaver,
 and the eviction of open samples. The leaver's test first passed without its message, because the first proposer can still reach a leaver for one round.
 
-## Open: a hidden absence
+## A hidden absence
 
-A tester found by reading that a witness omits each height with fewer than `q` votes. In the simulator, three of ten members that vote only to each other raised a fourth's score from 75 to 100.
-`withheld_votes_do_not_raise_the_score_of_a_partly_absent_member` is the expected failure. c1089bf5 counts a sample from half of the votes, and passes that test. It was reverted, because on it seed 337 of `disk-losses` fails S5 ("node 3 sent, before its state was
-durable", a vote quorum). The change touches no signature, so it has probably only exposed a fault of the product or the checker. That is untraced. A threshold of `f + 1` would let `f` members and one honest witness's partial outage lower an honest score.
-A witness could instead abstain for a member whose omitted heights could change its tally, which turns the wrong score into a missing report.
+A tester found by reading that a witness omitted each height with fewer than `q` votes. In the simulator, three of ten members that vote only to each other raised a fourth's score from 75 to 100.
+The threshold is now half of the members, and `withheld_votes_do_not_raise_the_score_of_a_partly_absent_member` passes. `f + 1` would let `f` members make one honest witness's outage count.
+With half, that witness must still hear a sixth of the honest members.
+
+Half alone was a regression. Members skip the witnesses while finality lags, and do not all resume at one height. With nine bursts of 30 blocks in an epoch, an honest member of ten scored 94, against 100 with `q`.
+So a sample that was open within one vote timeout of the witness's own lag still needs `q`. Then the lowest score was 100 in 32 runs: eight seeds each of 4, 7, 10 and 16 members. `backlogs_lower_no_score` fails without that.
+A `LateVote` for each skipped witness would be exact, but adds a datagram per height to a backlog, and was not built.
+
+**What no rule can prevent.** If `f` members and the absent one are all needed for the quorum, the `f` can stop the chain for the whole absence. No height then lacks that member's vote, so no score of heights can show it.

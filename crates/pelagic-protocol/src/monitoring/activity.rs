@@ -25,6 +25,7 @@ const MAX_OPEN_SAMPLE_COUNT: usize = 256;
 
 struct Sample {
     committee: Arc<Committee>,
+    opened_at: Duration,
     /// Whose vote has arrived here.
     has_voted: Vec<bool>,
     /// The deadline, and the bitmap of the final certificate.
@@ -40,6 +41,8 @@ struct MemberActivity {
 pub(crate) struct Activity {
     /// For how long after a height has become final its votes count.
     vote_timeout: Duration,
+    /// When a vote last arrived while finality lagged.
+    lagged_at: Option<Duration>,
     open_samples: BTreeMap<Height, Sample>,
     /// Newest first. Here `has_voted` includes the bitmap.
     closed_samples: VecDeque<Sample>,
@@ -77,6 +80,7 @@ impl Activity {
     pub fn new(committee: Arc<Committee>, vote_timeout: Duration) -> Self {
         Self {
             vote_timeout,
+            lagged_at: None,
             open_samples: BTreeMap::new(),
             closed_samples: VecDeque::new(),
             seen_heights: BTreeSet::new(),
@@ -96,13 +100,16 @@ impl Activity {
         is_open: bool,
     ) {
         self.record_last_votes(committee, [index], height);
+        self.lagged_at = self.lagged_at.max(context.is_lagging().then_some(context.now));
         if is_open
             && self.seen_heights.insert(height)
             && list_vote_witnesses(context, committee, height).contains(&context.own_peer)
         {
             let has_voted = vec![false; committee.get_size().into()];
-            self.open_samples
-                .insert(height, Sample { committee: committee.clone(), has_voted, finality: None });
+            self.open_samples.insert(
+                height,
+                Sample { committee: committee.clone(), opened_at: context.now, has_voted, finality: None },
+            );
             if self.open_samples.len() > MAX_OPEN_SAMPLE_COUNT {
                 self.open_samples
                     .first_entry()
@@ -164,9 +171,15 @@ impl Activity {
             sample.finality.as_ref().is_some_and(|(deadline, _)| now > *deadline)
         };
         for (height, mut sample) in self.open_samples.extract_if(.., is_due) {
-            // Below a quorum, it is this validator that has missed votes.
-            if sample.has_voted.iter().filter(|has_voted| **has_voted).count() < sample.committee.get_quorum()
-            {
+            // Around a lag, members skip the witnesses (C1). Otherwise a quorum would let `f` members hide an absence by
+            // withholding their votes, and `f + 1` would let them make this validator's own outage count.
+            let min_vote_count = match self.lagged_at {
+                Some(lagged_at) if sample.opened_at <= lagged_at + self.vote_timeout => {
+                    sample.committee.get_quorum()
+                }
+                _ => sample.has_voted.len().div_ceil(2),
+            };
+            if sample.has_voted.iter().filter(|has_voted| **has_voted).count() < min_vote_count {
                 continue;
             }
             let (_, bitmap) = sample.finality.take().expect("a due sample is final");
@@ -220,7 +233,7 @@ mod tests {
     const MILLISECOND: Duration = Duration::from_millis(1);
 
     #[test]
-    fn counts_votes_until_the_deadline_and_the_bitmap_and_ignores_samples_below_a_quorum() {
+    fn counts_votes_until_the_deadline_and_the_bitmap_and_ignores_samples_below_half() {
         let fixture = Fixture::new(4);
         let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
         let (mut activity, body) =
@@ -230,7 +243,7 @@ mod tests {
         };
         let heights = Vec::from_iter((1..).filter(is_sampled).take(5));
         for (&height, (vote_count, bitmap)) in
-            heights.iter().zip([(3, 0b0111), (3, 0b0111), (2, 0b0111), (3, 0b1011), (3, 0b0111)])
+            heights.iter().zip([(3, 0b0111), (3, 0b0111), (1, 0b0111), (3, 0b1011), (3, 0b0111)])
         {
             (0..vote_count)
                 .for_each(|index| activity.record_vote(&context, (committee, index), Height(height), true));

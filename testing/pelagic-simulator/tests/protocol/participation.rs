@@ -207,11 +207,20 @@ fn score_partial_absence(withholder_count: usize) -> u8 {
     wait_for_report(&mut simulation, 0, 0).unwrap().scores[6]
 }
 
-/// Expected to fail: "Hidden absences" in docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the score rises")]
 fn withheld_votes_do_not_raise_the_score_of_a_partly_absent_member() {
     let [control_score, score] = [0, 3].map(score_partial_absence);
     assert!(control_score <= 80, "control_score is {control_score}");
     assert!(score <= control_score + 10, "the score rises from {control_score} to {score}");
+}
+
+/// During a backlog, members stop sending their votes to the witnesses, and not all at the same height.
+#[test]
+fn backlogs_lower_no_score() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 400, ..create_parameters(10) });
+    for first_height in (10..340).step_by(40) {
+        wait_for_height(&mut simulation, first_height);
+        simulation.withhold_blocks(30);
+    }
+    assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().scores, [100; 10]);
 }
