@@ -92,21 +92,14 @@ impl CheckedCompletion {
         self.completion.take().map_or(Ok(()), |completion| store.write_blob(&name, &completion.encode()))
     }
 
-    /// Returns the completion, from memory or from the store. Damage to its blob is an error, since only a new process
-    /// downloads it again.
-    pub fn load_completion(&self, store: &dyn Store) -> io::Result<HashedCompletion> {
+    /// Returns the completion, from memory or from the store, or `None` if its blob is missing or corrupt.
+    pub fn load_completion(&self, store: &dyn Store) -> io::Result<Option<HashedCompletion>> {
         if let Some(completion) = &self.completion {
-            return Ok(completion.clone());
+            return Ok(Some(completion.clone()));
         }
-        let name = HashedCompletion::format_blob_name(&self.completion_hash);
-        read_intact_blob(store, &name)?
+        Ok(read_intact_blob(store, &HashedCompletion::format_blob_name(&self.completion_hash))?
             .and_then(|encoded| HashedCompletion::decode(&encoded).ok())
-            .filter(|completion| completion.get_hash() == self.completion_hash)
-            .ok_or_else(|| {
-                io::Error::other(format!(
-                    "blob {name} of the running ceremony is missing or corrupt; restart the node"
-                ))
-            })
+            .filter(|completion| completion.get_hash() == self.completion_hash))
     }
 
     pub fn get_name(&self) -> CompleteDealing {

@@ -25,7 +25,7 @@ use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::store::Store;
 
 use super::completions::{CheckedCompletion, Exemption};
-use super::parts::{CheckedPart, PartEvidence};
+use super::parts::{CheckedPart, PartEvidence, visit_completions};
 use crate::finality::Epochs;
 
 /// A registration whose signature and proof of possession are valid.
@@ -255,13 +255,16 @@ impl CheckedEntry {
         let entry =
             Entry::Activate { activation: sharing.activation, dealers: sharing.list_dealers(), complaints };
         let (hash, root) = (entry.compute_hash(), sharing.activation.transcript_root);
+        let checked_parts = parts.iter().filter_map(|part| match part {
+            PartEvidence::Checked(part) => Some(part),
+            PartEvidence::Claimed(_) => None,
+        });
+        // A damaged completion would truncate the file, which may replace that of an earlier process's endorsement.
+        visit_completions(store, checked_parts.clone().flat_map(|part| &part.completions), |_, _| ())?;
         for copy in 0..count_copies(&parameters.dealers) {
-            let bundles = parts.iter().filter_map(|part| match part {
-                PartEvidence::Checked(part) => Some(part.encode_bundles(store, parameters)),
-                PartEvidence::Claimed(_) => None,
-            });
-            let objects = bundles
-                .flatten()
+            let objects = checked_parts
+                .clone()
+                .flat_map(|part| part.encode_bundles(store, parameters))
                 .chain([sharing.encode_object(), (ObjectId::Entry(hash), encode_value(&entry))].map(Ok));
             EndorsementFile { ceremony: parameters.get_id(), root, entry: hash, copy }
                 .write_to(store, objects)?;

@@ -60,7 +60,7 @@ pub use keys::secrets::{
     StoredSecret,
 };
 pub use participation::CheckedParticipation;
-pub use parts::{CheckedPart, PartEvidence, list_skipping_members};
+pub use parts::{CheckedPart, DamagedCompletions, PartEvidence, list_skipping_members};
 pub use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, RecoveryProof};
 pub use signer::{Delivery, ObservedNonce, Signer, SigningRequest};
 pub use signing_state::SigningState;

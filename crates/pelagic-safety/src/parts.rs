@@ -5,7 +5,7 @@ use std::io;
 
 use pelagic_certificate::compute_quorum;
 use pelagic_types::bundle_part::{BundleDigests, BundlePart, PART_COUNT};
-use pelagic_types::bytes::Bytes;
+use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::completion::{CeremonyParameters, HashedCompletion};
 use pelagic_types::derived_sharing::{assemble_bundles, compute_bundle_digests};
 use pelagic_types::entry::{CompleteDealing, ReceiverKey};
@@ -31,14 +31,42 @@ pub enum PartEvidence {
     Claimed(BundleDigests),
 }
 
+/// The hashes of the completions whose blobs are missing or corrupt. They must be downloaded again.
+#[derive(Debug, thiserror::Error)]
+#[error("the blobs of the completions {0:?} are missing or corrupt")]
+pub struct DamagedCompletions(pub Vec<Hash>);
+
+impl DamagedCompletions {
+    /// Separates this error from those of `result` that stop the node.
+    pub fn separate_error<T>(result: io::Result<T>) -> io::Result<Result<T, Self>> {
+        result.map(Ok).or_else(|error| error.downcast().map(Err))
+    }
+}
+
+/// Passes each of `completions` to `visit`, with its dealer. The error may wrap [`DamagedCompletions`].
+pub(super) fn visit_completions<'a>(
+    store: &dyn Store,
+    completions: impl IntoIterator<Item = &'a CheckedCompletion>,
+    mut visit: impl FnMut(u16, HashedCompletion),
+) -> io::Result<()> {
+    let mut damaged = Vec::new();
+    for checked in completions {
+        let CompleteDealing { dealer, completion_hash, .. } = checked.get_name();
+        match checked.load_completion(store)? {
+            Some(completion) => visit(dealer, completion),
+            None => damaged.push(completion_hash),
+        }
+    }
+    if damaged.is_empty() { Ok(()) } else { Err(io::Error::other(DamagedCompletions(damaged))) }
+}
+
 fn load_completions(
     store: &dyn Store,
     completions: &[CheckedCompletion],
 ) -> io::Result<Vec<(u16, HashedCompletion)>> {
-    completions
-        .iter()
-        .map(|checked| Ok((checked.get_name().dealer, checked.load_completion(store)?)))
-        .collect()
+    let mut loaded = Vec::new();
+    visit_completions(store, completions, |dealer, completion| loaded.push((dealer, completion)))?;
+    Ok(loaded)
 }
 
 impl CheckedPart {
@@ -56,6 +84,10 @@ impl CheckedPart {
 
     pub fn has_names(&self, names: &[CompleteDealing]) -> bool {
         self.completions.iter().map(CheckedCompletion::get_name).eq(names.iter().copied())
+    }
+
+    pub fn contains_any(&self, damaged: &DamagedCompletions) -> bool {
+        self.completions.iter().any(|checked| damaged.0.contains(&checked.get_name().completion_hash))
     }
 
     pub fn get_digests(&self) -> &BundleDigests {

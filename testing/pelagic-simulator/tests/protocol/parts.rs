@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_protocol::types::bundle_part::BundlePart;
-use pelagic_protocol::types::completion::COMPLETION_PREFIX;
+use pelagic_protocol::types::completion::{COMPLETION_PREFIX, HashedCompletion};
 use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
 use pelagic_protocol::types::identifiers::ControlLogId;
 use pelagic_protocol::types::log_file::LogFile;
@@ -114,6 +114,43 @@ fn completions_beyond_the_memory_limit_stay_on_the_disk_until_the_ceremony_ends(
     simulation.advance_time(Config::default().ceremony_linger + Duration::from_secs(2));
     assert_eq!(count_blobs(&simulation), 0);
     assert_absent_members_return(&mut simulation);
+}
+
+/// Damages every stored completion of node 0 once `is_trigger` holds for a message to it. The quorum needs its endorsement.
+fn assert_handoff_despite_damage(is_trigger: fn(&Message) -> bool, damage_blob: fn(&mut Simulation, &str)) {
+    let mut simulation = start_chain(0);
+    let list_blobs =
+        |simulation: &Simulation| simulation.nodes[0].get_store().list_blobs(COMPLETION_PREFIX).unwrap();
+    wait_until(&mut simulation, |simulation| !list_blobs(simulation).is_empty());
+    let traffic = record_traffic(&mut simulation, |_| true);
+    wait_until(&mut simulation, |_| {
+        traffic.take().iter().any(|(envelope, message)| envelope.recipient == 0 && is_trigger(message))
+    });
+    let names = list_blobs(&simulation);
+    names.iter().for_each(|name| damage_blob(&mut simulation, name));
+    await_handoff(&mut simulation);
+    let requested =
+        BTreeSet::from_iter(traffic.borrow().iter().filter_map(|(envelope, message)| match message {
+            Message::Request(Request::Completion(hash)) if envelope.sender == 0 => {
+                Some(HashedCompletion::format_blob_name(hash))
+            }
+            _ => None,
+        }));
+    assert!(names.iter().any(|name| requested.contains(name)), "none of {names:?} was requested again");
+    assert_absent_members_return(&mut simulation);
+}
+
+#[test]
+fn completion_that_is_corrupt_before_its_part_is_derived_is_downloaded_again() {
+    assert_handoff_despite_damage(|_| true, |simulation, name| simulation.corrupt_blob(0, name));
+}
+
+#[test]
+fn completion_that_is_deleted_before_the_draft_is_checked_is_downloaded_again() {
+    assert_handoff_despite_damage(
+        |message| matches!(message, Message::Response { request: Request::Draft(_), .. }),
+        |simulation, name| simulation.nodes[0].get_store().delete_blob(name).unwrap(),
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelagic_dkg::{Complaint, Dealing};
-use pelagic_safety::{CheckedCompletion, CheckedPart, Exemption};
+use pelagic_safety::{CheckedCompletion, CheckedPart, DamagedCompletions, Exemption};
 use pelagic_types::bundle_part::{BundleDigests, PART_COUNT};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::completion::CeremonyParameters;
@@ -66,6 +66,20 @@ impl Board {
     pub fn handle_verified_completions(&mut self, verdicts: Vec<(Hash, Option<CheckedCompletion>)>) {
         self.verifier.finish_job();
         verdicts.into_iter().for_each(|(hash, verdict)| self.items.set_completion(hash, verdict));
+    }
+
+    pub fn handle_checked_parts(&mut self, results: Vec<Result<CheckedPart, DamagedCompletions>>) {
+        let checked = results
+            .into_iter()
+            .filter_map(|result| result.map_err(|damaged| self.remove_damaged(&damaged)).ok());
+        let checked = checked.collect();
+        self.parts.as_mut().expect("a divided ceremony started the job").handle_checked(checked);
+    }
+
+    /// K12: makes the `damaged` completions missing, so that whatever requires them downloads them again.
+    pub fn remove_damaged(&mut self, damaged: &DamagedCompletions) {
+        damaged.0.iter().for_each(|hash| self.items.remove_completion(hash));
+        self.parts.iter_mut().for_each(|parts| parts.remove_damaged(damaged));
     }
 
     /// Returns whether the last pass awaited an announced dealing whose download had not failed.

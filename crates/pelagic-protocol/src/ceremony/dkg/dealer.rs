@@ -234,8 +234,8 @@ impl Dealer {
             let completion = combination.and_then(|sum| {
                 key.complete_dealing(parameters, dealing, late_receivers, sum.bitmap, sum.signature, rng)
             });
-            if let Some(checked) = &completion {
-                store.write_blob(COMPLETION_BLOB_NAME, &checked.load_completion(store)?.encode())?;
+            if let Some(own) = completion.as_ref().and_then(CheckedCompletion::find_completion) {
+                store.write_blob(COMPLETION_BLOB_NAME, &own.encode())?;
             }
             Ok(SessionResult::Completed(completion.ok_or(invalid_senders)))
         });

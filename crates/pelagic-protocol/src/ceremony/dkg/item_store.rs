@@ -126,6 +126,10 @@ impl ItemStore {
         self.completions.insert(hash, verdict.map_or(Item::Invalid, Item::Valid));
     }
 
+    pub fn remove_completion(&mut self, hash: &Hash) {
+        self.completions.remove(hash);
+    }
+
     pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
         match request {
             Request::Dealing(hash) => Some(self.find_dealing(hash)?.encode()),

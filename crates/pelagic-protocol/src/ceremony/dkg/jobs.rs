@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Complaint, Dealing};
-use pelagic_safety::{Acknowledgement, CheckedCompletion, CheckedPart, StoredSecret, VerifiedRegistration};
+use pelagic_safety::{
+    Acknowledgement, CheckedCompletion, CheckedPart, DamagedCompletions, StoredSecret, VerifiedRegistration,
+};
 use pelagic_types::bytes::Hash;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::identifiers::{CeremonyId, LogPosition, PeerId};
@@ -41,7 +43,7 @@ pub(crate) enum SessionResult {
     DealingsVerified(Vec<(Hash, Option<Arc<Dealing>>)>),
     /// Each hash with the completion, if that is valid.
     CompletionsVerified(Vec<(Hash, Option<CheckedCompletion>)>),
-    PartsChecked(Vec<CheckedPart>),
+    PartsChecked(Vec<Result<CheckedPart, DamagedCompletions>>),
     /// `None` if the aggregated check has failed.
     Aggregated(Option<AggregationResult>),
     ComplaintsVerified {

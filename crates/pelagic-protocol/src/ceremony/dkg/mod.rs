@@ -213,7 +213,17 @@ impl Ceremonies {
     }
 
     pub fn handle_checked_draft(&mut self, context: &mut Context, result: DraftChecked) {
-        self.candidates.handle_verdict(context, result.position, result.draft, result.checked);
+        let DraftChecked { position, draft, checked } = result;
+        match checked {
+            Ok(checked) => self.candidates.handle_verdict(context, position, draft, checked),
+            Err(damaged) => {
+                self.participation
+                    .get_session()
+                    .into_iter()
+                    .for_each(|session| session.remove_damaged(&damaged));
+                self.candidates.cancel_check(position, &draft);
+            }
+        }
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, signer: &mut Signer, result: CeremonyResult) {

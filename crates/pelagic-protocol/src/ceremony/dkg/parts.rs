@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use pelagic_safety::{CheckedCompletion, CheckedPart, Exemption};
+use pelagic_safety::{CheckedCompletion, CheckedPart, DamagedCompletions, Exemption};
 use pelagic_types::bundle_part::PART_COUNT;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::entry::CompleteDealing;
@@ -71,6 +71,10 @@ impl Parts {
         self.checked.drain(..self.checked.len().saturating_sub(MAX_CHECKED_COUNT));
     }
 
+    pub fn remove_damaged(&mut self, damaged: &DamagedCompletions) {
+        self.checked.retain(|part| !part.contains_any(damaged));
+    }
+
     /// Starts the job for the first parts that this pass has required.
     pub fn finish_pass(&mut self, context: &mut Context, items: &ItemStore) {
         let find_completions = |names: Vec<CompleteDealing>| -> Option<Vec<CheckedCompletion>> {
@@ -81,8 +85,9 @@ impl Parts {
         if !batch.is_empty() {
             self.is_busy = true;
             spawn_session_job_with_store(context, items.get_parameters(), |parameters, store, _| {
-                let parts =
-                    batch.into_iter().map(|completions| CheckedPart::new(store, parameters, completions));
+                let parts = batch.into_iter().map(|completions| {
+                    DamagedCompletions::separate_error(CheckedPart::new(store, parameters, completions))
+                });
                 parts.collect::<io::Result<_>>().map(SessionResult::PartsChecked)
             });
         }

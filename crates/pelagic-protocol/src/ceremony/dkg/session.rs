@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pelagic_dkg::Complaint;
-use pelagic_safety::{Exemption, Signer};
+use pelagic_safety::{DamagedCompletions, Exemption, Signer};
 use pelagic_types::bytes::{Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::CeremonyParameters;
@@ -290,13 +290,7 @@ impl Session {
             (SessionResult::CompletionsVerified(verdicts), ..) => {
                 self.board.handle_verified_completions(verdicts)
             }
-            (SessionResult::PartsChecked(checked), ..) => {
-                self.board
-                    .parts
-                    .as_mut()
-                    .expect("a divided ceremony started the job")
-                    .handle_checked(checked);
-            }
+            (SessionResult::PartsChecked(results), ..) => self.board.handle_checked_parts(results),
             (SessionResult::ComplaintsVerified { valid, false_accusers }, ..) => {
                 self.offenses.extend(valid.iter().filter_map(|complaint| {
                     Some(Offense::InvalidDealing {
@@ -309,6 +303,10 @@ impl Session {
             }
             _ => unreachable!("a role that started a job exists"),
         }
+    }
+
+    pub fn remove_damaged(&mut self, damaged: &DamagedCompletions) {
+        self.board.remove_damaged(damaged);
     }
 
     /// Deals, responds and completes (K2 to K4), while the ceremony is to be activated.

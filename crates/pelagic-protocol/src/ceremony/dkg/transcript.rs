@@ -31,7 +31,7 @@ pub(super) fn write_archive(store: &dyn Store, ceremony: CeremonyId, evidence: &
     let encode_length = |length: usize| [encode_value(&(length as u32))];
     let encode_dealing = |dealing: &Arc<Dealing>| {
         let checked = complete.iter().find(|checked| checked.get_name().dealer == dealing.get_dealer());
-        let completion = checked.and_then(|checked| checked.load_completion(store).ok());
+        let completion = checked.and_then(|checked| checked.load_completion(store).ok()?);
         encode_value(&(dealing.encode(), completion.as_deref().unwrap_or(&Completion::EMPTY)))
     };
     let mut parts = encode_length(dealings.len())

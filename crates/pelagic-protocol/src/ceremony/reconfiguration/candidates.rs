@@ -160,6 +160,15 @@ impl Candidates {
         }
     }
 
+    /// See [`Endorser::cancel_check`].
+    pub fn cancel_check(&mut self, position: LogPosition, draft: &Hash) {
+        if position == self.position
+            && let Some(roles) = &mut self.roles
+        {
+            roles.endorser.cancel_check(draft);
+        }
+    }
+
     pub fn encode_draft(&self, hash: &Hash) -> Option<Vec<u8>> {
         self.roles.as_ref()?.endorser.encode_draft(hash)
     }

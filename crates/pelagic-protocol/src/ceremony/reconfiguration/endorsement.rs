@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_safety::finality::Epochs;
-use pelagic_safety::{CheckedEntry, Signer};
+use pelagic_safety::{CheckedEntry, DamagedCompletions, Signer};
 use pelagic_types::bytes::{Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::Draft;
@@ -40,8 +40,8 @@ const READINESS_DIVISOR: u32 = 4;
 pub(crate) struct DraftChecked {
     pub position: LogPosition,
     pub draft: Hash,
-    /// `None` if the draft is invalid.
-    pub checked: Option<CheckedEntry>,
+    /// `Ok(None)` if the draft is invalid.
+    pub checked: Result<Option<CheckedEntry>, DamagedCompletions>,
 }
 
 impl JobResult for DraftChecked {}
@@ -214,6 +214,11 @@ impl Endorser {
         *verdict = checked.map_or(Verdict::Invalid, |checked| Verdict::Valid(Box::new(checked)));
     }
 
+    /// Records that the check of `draft` has ended without a verdict. It is prepared and started again.
+    pub fn cancel_check(&mut self, draft: &Hash) {
+        self.verdicts.remove(draft);
+    }
+
     /// R3: endorses each valid draft whose newest announcement is unanswered.
     pub fn answer_candidates(&mut self, context: &mut Context, signer: &mut Signer, epochs: &Epochs) {
         for (proposer, account) in &mut self.accounts {
@@ -339,7 +344,8 @@ impl Endorser {
                 self.verdicts.insert(hash, Verdict::Pending);
                 self.first_check.get_or_insert((context.now, None));
                 context.spawn_job(JobQueue::Arithmetic, move |store| {
-                    Ok(DraftChecked { position, draft: hash, checked: check(store)? })
+                    let checked = DamagedCompletions::separate_error(check(store))?;
+                    Ok(DraftChecked { position, draft: hash, checked })
                 });
             }
             Preparation::Invalid => drop(self.verdicts.insert(hash, Verdict::Invalid)),

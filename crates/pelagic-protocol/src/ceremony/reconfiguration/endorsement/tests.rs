@@ -84,7 +84,7 @@ impl Harness {
             );
             let result = run_jobs(&mut self.context, &MemoryStore::default()).pop()?;
             let DraftChecked { draft, checked, .. } = result;
-            self.endorser.handle_verdict(self.context.now, draft, checked);
+            self.endorser.handle_verdict(self.context.now, draft, checked.unwrap());
             (0..=POISONED).find(|number| create_draft(*number).compute_hash() == draft)
         };
         std::iter::from_fn(check_next).collect()
