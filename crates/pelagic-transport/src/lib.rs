@@ -1,5 +1,5 @@
 //! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
-//! T1 to T18 that the comments cite.
+//! T1 to T19 that the comments cite.
 //!
 //! Each [`Lane`] has its own `Router`, TCP connections and thread. The protocol thread polls the Certification lane
 //! and its `Datagrams`, so a vote costs no hop between threads; that lane's handshakes run on the listener thread.

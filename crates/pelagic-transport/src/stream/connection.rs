@@ -38,6 +38,14 @@ const WRITE_SIZE: usize = 40 << 10;
 const PACED_WRITE_SIZE: usize = 1150;
 /// Linux's least delay of a TCP acknowledgement. Once that has expired, it acknowledges segments at once.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
+/// A read delay lengthens each round trip of a transfer by at most the round trip over this.
+const READ_DELAY_DIVISOR: u32 = 8;
+/// The timers are too coarse for a shorter read delay. A longer one would approach [`ACKNOWLEDGEMENT_DELAY`].
+const READ_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(25));
+
+fn derive_read_delay(round_trip: Duration) -> Option<Duration> {
+    Some(READ_DELAY_RANGE.1.min(round_trip / READ_DELAY_DIVISOR)).filter(|delay| *delay >= READ_DELAY_RANGE.0)
+}
 
 /// The sending half of a connection.
 pub(crate) struct Connection {
@@ -324,6 +332,15 @@ impl Reader {
         self.socket.readable().await
     }
 
+    /// Returns how long the rest of a partly received message should accumulate in the socket (T19). Linux acknowledges
+    /// every second segment while the reader keeps up, and otherwise about once per read.
+    pub(super) fn compute_read_delay(&self) -> io::Result<Option<Duration>> {
+        if !self.decoder.has_partial_message() {
+            return Ok(None);
+        }
+        Ok(derive_read_delay(read_send_state(self.socket.as_ref())?.round_trip))
+    }
+
     /// Reads without waiting. Returns the numbers of bytes and records, or `None` if no data was ready.
     pub(super) async fn read_once(
         &mut self,
@@ -343,5 +360,21 @@ impl Reader {
             Poll::Ready(Ok(Some((buffer.filled().len(), record_count))))
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_delay_is_an_eighth_of_the_round_trip_within_its_range() {
+        let delays = [0, 15, 16, 80, 200, 1000]
+            .map(|round_trip_ms| derive_read_delay(Duration::from_millis(round_trip_ms)));
+        assert_eq!(
+            delays,
+            [None, None, Some(2), Some(10), Some(25), Some(25)]
+                .map(|delay_ms| delay_ms.map(Duration::from_millis))
+        );
     }
 }

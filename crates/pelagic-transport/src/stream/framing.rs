@@ -70,6 +70,10 @@ impl Decoder {
         Self { cipher, nonce: 0, partial_record: Vec::new(), partial_message: Vec::new(), message_size: 0 }
     }
 
+    pub(crate) fn has_partial_message(&self) -> bool {
+        !self.partial_record.is_empty() || !self.partial_message.is_empty()
+    }
+
     /// Consumes `input`, appends the messages that it completes, and returns the number of records in it.
     pub(crate) fn decode_bytes(
         &mut self,

@@ -245,8 +245,16 @@ async fn read_messages(
                 None => events.push(create_message_event(peer, lane, payload)),
             }
         }
-        if !events.is_empty() {
+        if events.is_empty() {
+            drop(permit);
+        } else {
             permit.send(events);
+        }
+        if lane == Lane::Background
+            && size < read_size
+            && let Some(delay) = reader.compute_read_delay()?
+        {
+            sleep(delay).await;
         }
     }
 }
