@@ -1,4 +1,4 @@
-//! Dealings, completions, complaints, verifiable encryptions and bundles.
+//! Dealings, completions, complaints, verifiable encryptions, bundles and aggregates.
 //!
 //! A dishonest dealer can sign anything, so these targets sign their input again, to reach the later checks.
 
@@ -10,9 +10,11 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_dkg::{
-    Complaint, Dealing, DealingContent, DecryptionKey, Format, PublicSharing, ShareError, ShareSources,
-    build_bundle, compute_bundle_digest, join_bundle, split_bundle,
+    Complaint, Dealing, DealingContent, DealingExcerpt, DecryptionKey, Format, PublicSharing, ShareError,
+    ShareSources, build_bundle, compute_bundle_digest, join_bundle, split_bundle,
 };
+use pelagic_protocol::types::aggregate::Aggregate;
+use pelagic_protocol::types::bundle_part::BundlePart;
 use pelagic_protocol::types::completion::{CeremonyParameters, Completion};
 use pelagic_protocol::types::entry::{Open, OpenHeader, OpenVersion, ReceiverKey};
 use pelagic_protocol::types::statement::Claim;
@@ -151,6 +153,11 @@ impl Fixture {
         sources.recover_share(get_decryption_key(FAULTY_MEMBER))
     }
 
+    /// Returns each dealer's excerpt for the last receiver. The first ones derive their sub-shares, and ignore the ciphertext.
+    fn list_excerpts(&self) -> Vec<DealingExcerpt> {
+        self.dealings.iter().map(|dealing| dealing.create_excerpt(FAULTY_MEMBER)).collect()
+    }
+
     /// Asserts that dealer 0's accepted `encryption` yields the absent receiver's share.
     fn assert_decryptable(&self, encryption: &[u8]) {
         let mut bundle = build_bundle(Format::V2, FAULTY_MEMBER, [(0, &ABSENT_RECEIVERS[..], encryption)]);
@@ -234,6 +241,30 @@ pub fn check_bundle(input: &[u8]) {
     }
 }
 
+/// Aggregates, bundle parts and excerpts have one encoding. Excerpts pass the aggregated check only with the real
+/// sub-shares, and a sharing from a peer only with the group key.
+pub fn check_aggregate(input: &[u8]) {
+    decode_canonical::<BundlePart>(input);
+    if let Some(aggregate) = decode_canonical::<Aggregate>(input) {
+        let sharing = RESHARE.parameters.ceremony.decode_sharing(&aggregate.public_sharing);
+        assert!(sharing.is_none_or(|sharing| sharing.get_group_key() == GENESIS.sharing.get_group_key()));
+    }
+    let Some(excerpts) = decode_canonical::<Vec<DealingExcerpt>>(input) else { return };
+    for fixture in [&*GENESIS, &*RESHARE] {
+        let (ceremony, rng) = (&fixture.parameters.ceremony, &mut create_generator());
+        let key = get_decryption_key(FAULTY_MEMBER);
+        let is_valid = ceremony.check_excerpts(FAULTY_MEMBER, key, &excerpts, &fixture.sharing, rng);
+        let originals = fixture.list_excerpts();
+        assert!(is_valid || excerpts != originals);
+        let list_ciphertexts = |excerpts: &[DealingExcerpt]| {
+            Vec::from_iter(
+                excerpts.iter().map(|excerpt| (excerpt.sub_share.dealer, excerpt.sub_share.ciphertext)),
+            )
+        };
+        assert!(!is_valid || list_ciphertexts(&excerpts) == list_ciphertexts(&originals));
+    }
+}
+
 fn create_false_complaint() -> Complaint {
     RESHARE.parameters.ceremony.create_complaint(
         1,
@@ -252,7 +283,12 @@ pub fn encode_false_accusation() -> Vec<u8> {
 
 pub fn generate_seeds() -> Vec<Seed> {
     let (dealing, completion) = (&RESHARE.dealings[0], &RESHARE.completions[0]);
+    let aggregate =
+        Aggregate::from_dealings(&RESHARE.parameters, &Vec::from_iter(&RESHARE.dealings)).unwrap();
     let mut seeds = vec![
+        ("aggregate", borsh::to_vec(&aggregate).unwrap()),
+        ("aggregate", borsh::to_vec(&GENESIS.list_excerpts()).unwrap()),
+        ("aggregate", borsh::to_vec(&RESHARE.list_excerpts()).unwrap()),
         ("bundle", RESHARE.bundle.clone()),
         ("complaint", borsh::to_vec(&create_false_complaint()).unwrap()),
         ("completion", borsh::to_vec(completion).unwrap()),

@@ -1,27 +1,23 @@
-//! The journal's frames and the history's files. These targets compute the checksums that guard their decoders.
+//! The journal of earlier releases, the history's files and endorsements. These targets compute the checksums that guard their decoders.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use pelagic_certificate::{Certificate, compute_final_size};
 use pelagic_history::History;
-use pelagic_node::StoppedNode;
+use pelagic_protocol::types::endorsement_file::{ENDORSEMENT_PREFIX, EndorsementFile};
+use pelagic_protocol::types::memory_store::MemoryStore;
+use pelagic_protocol::types::object::ObjectId;
+use pelagic_protocol::{Hash, Store};
+use pelagic_storage::StoppedNode;
 
 use crate::Seed;
 use crate::network::{CHAIN, MEMBER_COUNT, TRACE};
-use crate::properties::decode_bounded;
+use crate::properties::{decode_bounded, join_input, split_input};
 
+const STORED_HEIGHT_COUNT: u64 = 4;
 const JOURNAL_FILE_SIZE: usize = 128 << 10;
 const JOURNAL_GENERATION: u64 = 0x1234_5678_9abc_def0;
-
-/// Splits `input` into a part whose size its first two bytes give, and the remainder.
-fn split_input(input: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (size, remainder) = input.split_first_chunk()?;
-    remainder.split_at_checked(u16::from_le_bytes(*size).into())
-}
-
-fn join_input(first_part: &[u8], remainder: &[u8]) -> Vec<u8> {
-    [&(first_part.len() as u16).to_le_bytes(), first_part, remainder].concat()
-}
 
 fn encode_payload<'a>(records: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<u8> {
     records
@@ -79,19 +75,71 @@ pub fn check_history(input: &[u8]) {
     }
 }
 
+/// With any snapshot and file of ends, a history that opens serves each intact record, and no invalid copy.
+pub fn check_snapshot(input: &[u8]) {
+    let Some((ends, payload)) = split_input(input) else { return };
+    let (anchor, directory) = (TRACE.anchor.as_ref().unwrap(), write_history());
+    let checksum = crc32fast::hash(&[anchor.to_json().as_bytes(), payload].concat());
+    for index in 0..5 {
+        let snapshot = [&checksum.to_be_bytes(), payload].concat();
+        fs::write(directory.path().join(format!("synced-{index}.bin")), snapshot).unwrap();
+    }
+    fs::write(directory.path().join("ends-v1.bin"), [ends, &crc32fast::hash(ends).to_be_bytes()].concat())
+        .unwrap();
+    let Ok(history) = History::open(directory.path(), anchor) else { return };
+    for height in 1..=2 * STORED_HEIGHT_COUNT {
+        let record = history.read_range(height, 1).unwrap().pop();
+        assert!(record.is_some() || height > STORED_HEIGHT_COUNT, "height {height} is lost");
+        assert!(record.is_none_or(|record| TRACE.certificates[&record].body.height == height));
+    }
+}
+
+/// With any index, an endorsement file yields only objects that match their identifiers.
+pub fn check_endorsement(input: &[u8]) {
+    let Some((index, objects)) = split_input(input) else { return };
+    let footer = (Hash::compute_tagged("PELAGIC-ENDORSEMENT-INDEX-V1", &index), index.len() as u32, 1u8);
+    let (store, (name, _)) = (MemoryStore::default(), find_endorsement());
+    let entries = borsh::from_slice::<Vec<(ObjectId, Option<(u64, u32)>, (u64, u32))>>(index);
+    let ids = Vec::from_iter(entries.into_iter().flatten().map(|(id, ..)| id));
+    for blob in [input, &[objects, index, &borsh::to_vec(&footer).unwrap()].concat()] {
+        store.write_blob(name, blob).unwrap();
+        for id in ids.iter().chain([&ObjectId::Entry(Hash::ZERO)]) {
+            let object = decode_bounded(blob, |_| EndorsementFile::find_object(&store, id)).unwrap();
+            assert!(object.is_none_or(|object| id.matches_encoding(&object)));
+        }
+    }
+}
+
+fn find_endorsement() -> (&'static String, &'static Vec<u8>) {
+    TRACE.blobs.iter().find(|(name, _)| name.starts_with(ENDORSEMENT_PREFIX)).unwrap()
+}
+
+/// Returns a synced history of the first [`STORED_HEIGHT_COUNT`] heights.
+fn write_history() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::open(directory.path(), TRACE.anchor.as_ref().unwrap()).unwrap();
+    let certificates = TRACE.certificates.values().filter(|each| each.body.height <= STORED_HEIGHT_COUNT);
+    history.insert(&Vec::from_iter(certificates.cloned())).unwrap();
+    history.sync().unwrap();
+    directory
+}
+
 fn get_record_file_name() -> String {
     format!("certificates-v1-{}.bin", compute_final_size(MEMBER_COUNT))
 }
 
 pub fn generate_seeds() -> Vec<Seed> {
-    let directory = tempfile::tempdir().unwrap();
-    let history = History::open(directory.path(), TRACE.anchor.as_ref().unwrap()).unwrap();
-    history.insert(&TRACE.certificates.values().take(4).cloned().collect::<Vec<_>>()).unwrap();
-    history.sync().unwrap();
-    let bounds = history.get_ranges().into_iter().flat_map(|range| [*range.start(), *range.end()]);
+    let (directory, bounds) = (write_history(), [1, STORED_HEIGHT_COUNT]);
+    let copies = TRACE.certificates.iter().map(|(encoded, each)| (each.body.height, encoded.clone()));
+    let snapshot = (9u64, vec![bounds], vec![[1, 6u64]], BTreeMap::from_iter(copies.take(6)));
+    let (remainder, footer) = find_endorsement().1.split_last_chunk::<37>().unwrap();
+    let (_, index_size, _): (Hash, u32, u8) = borsh::from_slice(footer).unwrap();
+    let (objects, index) = remainder.split_at(remainder.len() - index_size as usize);
     let records = fs::read(directory.path().join(get_record_file_name())).unwrap();
     vec![
-        ("history", join_input(&bounds.flat_map(u64::to_be_bytes).collect::<Vec<_>>(), &records)),
+        ("history", join_input(bounds.map(u64::to_be_bytes).as_flattened(), &records)),
+        ("endorsement", join_input(index, objects)),
+        ("snapshot", join_input(&[0; 16], &borsh::to_vec(&snapshot).unwrap())),
         ("history", join_input(&[], &records)),
         ("journal", join_input(&[], &[])),
         (

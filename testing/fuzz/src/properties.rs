@@ -33,3 +33,14 @@ pub fn parse_json<T: DeserializeOwned + Serialize + PartialEq + Debug>(input: &[
     assert_eq!(serde_json::from_slice::<T>(&serde_json::to_vec(&value).unwrap()).unwrap(), value);
     Some(value)
 }
+
+/// Splits `input` into a part whose size its first two bytes give, and the remainder.
+pub fn split_input(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (size, remainder) = input.split_first_chunk()?;
+    remainder.split_at_checked(u16::from_le_bytes(*size).into())
+}
+
+/// The inverse of [`split_input`].
+pub fn join_input(first_part: &[u8], remainder: &[u8]) -> Vec<u8> {
+    [&(first_part.len() as u16).to_le_bytes(), first_part, remainder].concat()
+}
