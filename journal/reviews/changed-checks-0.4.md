@@ -42,3 +42,37 @@ A verdict rests on that reading, unless it gives a result. Tests that were only 
 | `failing_proposers_delay_no_fork_after_the_first` searches five times as many seeds | It is an expected failure, and a known issue. Its limit is unchanged. |
 | A stall opens 33 idle streams instead of all 200 (658a18dd) | That is T17's purpose. A failure of all datagrams must still open all. With 49 processes, exactly `q` and blocked datagrams, the slowest height took 1.5 s. |
 | `finality_is_timely_on_slow_disks` keeps its data in memory (8dcceeaa) | The injected delay, the limit and the seed are unchanged. |
+
+## The files that 1b271343 deleted
+
+A second model read each file of `testing/checks` beside today's testbed. The old checker ran 13 members by hand, and CI never ran it. CI runs the
+testbed's scenarios with 7 members and without the time limits. Paths are below `testing/pelagic-testbed`, unless they name another directory.
+
+| file | what checks it today | verdict |
+| --- | --- | --- |
+| `promises.py` | The verdicts in `src/checker`; see the next table | One check was weaker, and is restored |
+| `analysis.py` | `checker/history.rs` and `latency.rs` | Stricter for latency, which counts every subscriber and not the first. Weaker after an outage: 15 s instead of 2, 7 or 10 s. **Restored** for a pause (`long/paused-below-quorum.toml`, 2 s) and for power losses (`long/random-faults.toml`, 10 s). `absence-and-disk-loss.toml` **keeps 15 s for 7**, since it also runs with 400 members |
+| `certificates.py` | `certificate.rs` parses, hashes and verifies with `blst`; `disk/group_secret.rs` interpolates | As strict, and as independent of the product. Its search of raw files is gone: see `cluster.py` |
+| `mutations.py` | `tests/checker.rs`, and the tests of `group_secret.rs` | Of its falsified records, four had no successor. **Restored:** an unknown block, an unknown committee, a missing receipt and a wrong one. The runner's findings (secrets, erasure, the verifier) are injected as events, so only the threshold, the search and the verifier probe are also tested at their source |
+| `scenarios.py` | The episodes of `long/random-faults.toml`, and `absence-and-disk-loss.toml` | All ten exist. A fault starts at a round, and no longer 0 to 60 ms into a height's agreement; the simulator and the simulated disk crash at every step |
+| `chain.py` | `runner/feed.rs` | It never submitted an accepted block again, and the testbed does after each restart. **Restored** as the process test `accepted_blocks_become_final_after_a_restart_without_another_submission`. It forked a fifth of the heights, in two or three ways. The testbed's forks have two sides; only the simulator and the `validator` fuzz target have more |
+| `clients.py` | `runner/clients.rs` and `convergence.rs` | The same requests. Fewer streams: the old checker followed every server, and a resumer follows one at a time, preferably a fault's target. At the end, up to 16 servers must serve every height, which was all of them at 13 members |
+| `network.py` | `runner/supervisor` | Its rosters permuted all indices, and no process test certified under such a roster. **Restored** as `members_sign_under_their_new_indices_after_a_permuted_roster`; the simulator shuffles its rosters. It awaited a full margin after each scenario. The testbed requires a share and all heights only at the end, and the margin has its own tests (`margin_*`) |
+| `cluster.py` | `runner/supervisor`, `disk/census.rs` and `power_loss.rs` | The same faults, and relays lose power too. **Less independent:** the census asks `pelagic audit`, where the old one searched the raw files. `checker_catches_disks_that_ignore_syncs` shows that it still detects a loss |
+| `sync_recorder.c` | `disk/shim.c` | Stricter: it reverts every file of the data directory, and not only the journal and the records |
+| `runner.py` | `Supervisor::probe_group_secret` | As strict. The verifier must exit with 1, and not only fail |
+| `__main__.py`, `run`, `report.py`, `record.py`, `requirements.txt` | `pelagic-testbed run` and `check` | They checked nothing of the product. The seeded order is under [Restored](#restored) |
+
+| checks of `promises.py` | verdict today | as strict |
+| --- | --- | --- |
+| `completion` | `run` | Yes, relays included |
+| `responses`, `refusals` | API, P5 | Yes. `storage_error` passes only in a scenario with failing disks, of which there were none |
+| `uniqueness`, `parent_links`, `submission` | P1 | Yes |
+| `signatures`, `anchors`, `threshold`, `secrecy`, `erasure` | P2 | Yes. It also searches each disk for copies of the superseded secrets |
+| `epochs`, `verifier` | P3 | Yes |
+| `durability`, `history`, `retention` | P4, `run` | Yes |
+| `latest`, `streams` | P5 | Yes. A served certificate must also not change |
+| `latency`, `stalls` | `latency`, P6 | See `analysis.py` |
+| `voters` | P6 | It checked only the first certificate of each height for a stopped signer. **Restored** for every variant; `p6_catches_a_stopped_signer_in_a_later_variant` fails without that |
+| `key_survival`, `share_recovery` | P7, `absence-and-disk-loss.toml` | Yes. The destroyed members never return, so the absent ones must sign |
+| `rosters`, `handoff_durations` | P8 | Yes, with the same limit. It also excuses more than `f` faulty members, which no old scenario had without an outage |

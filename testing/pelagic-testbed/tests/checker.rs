@@ -218,6 +218,25 @@ fn p1_catches_a_child_of_the_losing_fork() {
 }
 
 #[test]
+fn p1_catches_a_block_that_was_never_submitted() {
+    assert_failures(
+        |model| model.drafts[7].side = 2,
+        &["P1"],
+        "height 8 certifies a block that the chain never",
+    );
+}
+
+#[test]
+fn p2_catches_a_missing_or_wrong_receipt() {
+    let (model, anchor) = (Model::new(), create_anchor(1));
+    let [first, second] = [0, 1].map(|index| model.sign_draft(&model.drafts[index]));
+    let receipt_offset = first.len() - 48;
+    assert!(Certificate::parse(&first[..receipt_offset]).is_none());
+    let spliced = [&first[..receipt_offset], &second[receipt_offset..]].concat();
+    assert!(!Certificate::parse(&spliced).unwrap().verify_signatures(&anchor));
+}
+
+#[test]
 fn p2_catches_a_reshare_that_changes_the_key() {
     assert_failures(|model| model.drafts[7].key_seed = 2, &["P2"], "height 8 does not verify");
     let anchor = Event::Anchor { server: "b".into(), anchor: create_anchor(2) };
@@ -228,6 +247,14 @@ fn p2_catches_a_reshare_that_changes_the_key() {
 fn p3_catches_an_epoch_or_committee_past_the_handoff_height() {
     assert_failures(|model| model.drafts[4].epoch = 0, &["P3"], "height 5 of epoch 1 names epoch 0");
     assert_failures(|model| model.drafts[4].committee = 0, &["P3"], "epoch 1 is signed by 2 committees");
+}
+
+#[test]
+fn p3_catches_a_committee_that_no_roster_names() {
+    let seed_bug = |model: &mut Model| {
+        model.drafts[4..].iter_mut().chain(&mut model.responses[0].2).for_each(|draft| draft.committee = 2);
+    };
+    assert_failures(seed_bug, &["P3", "P8", "run"], "neither the last committee nor the next roster");
 }
 
 #[test]
@@ -286,6 +313,16 @@ fn p6_catches_certification_without_a_quorum() {
         "lists member 2",
     );
     assert_failures(|model| model.add_fault(Action::Pause, false, 3, [900, 1_100]), &[], "P6 pass");
+}
+
+#[test]
+fn p6_catches_a_stopped_signer_in_a_later_variant() {
+    let seed_bug = |model: &mut Model| {
+        let variant = Draft { bitmap: 0b1110, ..model.drafts[5].clone() };
+        model.responses.push((Request::Height(6), 200, vec![variant]));
+        model.add_fault(Action::Pause, false, 3, [2_900, 6_000]);
+    };
+    assert_failures(seed_bug, &["P6"], "height 6 lists member 3");
 }
 
 #[test]

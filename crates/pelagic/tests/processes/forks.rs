@@ -226,3 +226,17 @@ fn conflicting_certificate_is_stored_as_evidence_and_stops_the_validator_for_goo
         assert_eq!((first.body.block_hash, second), (original.block_hash, conflicting));
     }
 }
+
+#[test]
+fn accepted_blocks_become_final_after_a_restart_without_another_submission() {
+    let (mut network, blocks) = (Network::start(4), [1, 2, 3].map(derive_main_block));
+    network.kill_nodes(0..4);
+    // Alone, no member can send its votes.
+    for index in 0..3 {
+        network.start_nodes([index]);
+        blocks.iter().for_each(|block| network.submit_block(block));
+        network.kill_nodes([index]);
+    }
+    network.start_nodes(0..4);
+    assert_eq!(network.fetch_chain(3, 3)[2].block_hash, blocks[2].block_hash);
+}

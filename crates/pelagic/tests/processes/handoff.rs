@@ -8,6 +8,7 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::support::devnet::{Devnet, format_audit_line};
+use crate::support::network::{self, Network};
 use crate::support::node::{Node, fetch_chain, fetch_json};
 use crate::support::{TIMEOUT, wait_until};
 
@@ -212,4 +213,33 @@ fn devnet_starts_joiners_after_its_executable_is_replaced() {
     std::fs::rename(&replacement, &program).unwrap();
     let nodes = devnet.wait_for_handoffs(2);
     assert!(nodes.iter().any(|node| node.name == "validator-0005" && !node.exited));
+}
+
+#[test]
+fn members_sign_under_their_new_indices_after_a_permuted_roster() {
+    let mut network = Network::start(4);
+    // The validator at each index of the next committee. Validator 4 joins, and validator 0 leaves.
+    let order = [3, 4, 1, 2];
+    network.start_nodes([4]);
+    let read_identity = |index| {
+        serde_json::from_slice(&std::fs::read(network.locate_file(index, "public-identity.json")).unwrap())
+    };
+    let members: [Value; 4] = order.map(|index| read_identity(index).unwrap());
+    network.nodes.iter().for_each(|node| node.submit_roster(1, &members));
+    network.finalize_height(network::SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.finalize_height(network::EPOCH_LENGTH + 1);
+    network.wait_for_shares(order);
+    for (member_index, index) in order.into_iter().enumerate() {
+        network.nodes[index]
+            .wait_for_status("has its new index", TIMEOUT, |status| status["member_index"] == member_index);
+    }
+
+    // The quorum now needs every member whose index has changed.
+    network.kill_nodes([0, 4]);
+    let height = network::EPOCH_LENGTH + 2;
+    network.finalize_height(height);
+    let certificate = fetch_json(&format!("{}/v1/certificates/{height}", network.nodes[1].client_url));
+    assert_eq!(certificate.unwrap()["signer_bitmap"], "0d");
+    assert_eq!(network.fetch_chain(1, height).last().unwrap().epoch, 1);
 }

@@ -1,5 +1,7 @@
 //! P6 apart from timing: every height arrives, and nothing is certified without a quorum.
 
+use std::collections::BTreeMap;
+
 use super::{Verdict, history::History};
 use crate::scenario::{Action, compute_quorum};
 
@@ -20,7 +22,15 @@ pub fn check_liveness(history: &History) -> Verdict {
             ));
         }
     }
-    for (&height, (certificate, received_ms)) in &receipts {
+    // Each variant of a height has its own signers, and its own first receipt.
+    let mut variants = BTreeMap::new();
+    for observation in &history.observations {
+        for certificate in history.iterate_certificates(observation) {
+            let key = (certificate.height, certificate.signature);
+            variants.entry(key).or_insert((certificate, observation.received_ms));
+        }
+    }
+    for (&(height, _), (certificate, received_ms)) in &variants {
         let Some(release_ms) = history.get_release_ms(height) else { continue };
         let members = history.list_member_indices(certificate);
         let has_signed = |index| members.binary_search(index).is_ok_and(|bit| certificate.has_signer(bit));
