@@ -45,7 +45,11 @@ export interface ClientOptions extends EndpointOptions {
   readonly anchor: TrustAnchor | TrustAnchorJson | string;
   /** Persists the high-water mark. Without a store, the mark lasts as long as the client. */
   readonly store?: HighWaterMarkStore;
-  /** Makes each result that depends on the chain's latest height fail with `too_old` if that is. */
+  /**
+   * Makes each result that depends on the chain's latest height fail with `too_old` if that is. It is
+   * off because it needs a correct clock and the chain's schedule, which the anchor lacks. Set it if
+   * an old `latest` can do harm (`journal/design/endpoint-redundancy.md`).
+   */
   readonly freshness?: FreshnessOptions;
 }
 

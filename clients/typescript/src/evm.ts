@@ -23,7 +23,9 @@ export function encodeConstructorArguments(
 
 /**
  * Returns the arguments of `verifyCertificate` and `submitCertificate`: the certificate, and its
- * points uncompressed. The receipt is omitted unless `includeReceipt` is set, since it costs gas.
+ * points uncompressed. `includeReceipt` also proves that the certificate is durable. It is off because
+ * it costs a third more gas. Set it if the contract requires a receipt
+ * (`journal/design/solidity-verifier.md`).
  */
 export function encodeCertificateArguments(
   encoded: Uint8Array | string,

@@ -16,6 +16,9 @@ pub struct ClientOptions {
     /// The file that keeps the high-water mark across restarts. Without one, it is kept in memory.
     pub high_water_mark_path: Option<PathBuf>,
     /// The maximum age of the latest certificate. By default, any age is accepted.
+    ///
+    /// It detects a stall, and endpoints that are all stale. It is off because it needs a correct clock and the chain's
+    /// schedule, which the anchor lacks. Set it if an old `latest` can do harm (`journal/design/endpoint-redundancy.md`).
     pub freshness: Option<Freshness>,
     /// How long one endpoint may take to answer, and to send each further 4 KiB of a page. The default is 5 s.
     pub request_timeout: Duration,

@@ -61,17 +61,20 @@ pub struct NodeConfig {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub history_sources: Vec<String>,
     /// Whether to keep every dealing of recent ceremonies, for offline verification of their transcripts.
+    // It is off because the node then downloads and stores every completion, also those that an endorser would skip. Turn it
+    // on where a third party audits the ceremonies (journal/design/divided-ceremonies.md).
     pub retain_transcripts: bool,
     /// The longest normal pause between the chain node's blocks. By default it is one round.
     pub max_block_interval_ms: Option<u32>,
     /// The smallest and the largest size to which this validator lets the committee change. By default the size stays,
-    /// because the group key is forever only as strong as its smallest committee (`journal/design/resizing.md`).
+    /// because the group key is forever only as strong as its smallest committee. Set it once the operators have agreed on
+    /// other sizes (`journal/design/resizing.md`).
     pub committee_size_range: Option<[u16; 2]>,
     /// The longest round trip between validators, which scales the protocol's timeouts. By default it is 250.
     pub max_round_trip_ms: Option<u64>,
     /// Whether the node may run where secrets can be lost or outlive their erasure: on tmpfs, overlayfs or a
-    /// copy-on-write file system, or with swap. Turn it on only for a network whose group key may be lost or leak
-    /// (`journal/design/erasable-storage.md`).
+    /// copy-on-write file system, or with swap. It is off because a reboot can then lose a share, or a disk keep an erased
+    /// one. Turn it on only for a network whose group key may be lost or leak (`journal/design/erasable-storage.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_volatile_storage: bool,
     /// Whether a lock is signed after one sync of the journal instead of two. It is off because a damaged disk can then make
@@ -85,8 +88,9 @@ pub struct NodeConfig {
     /// (`journal/design/wrapping-keys.md`).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub wrapping_key_command: Vec<String>,
-    /// Whether to convert wrapped secrets back, and store new ones in plain. Turn it on to stop using
-    /// `wrapping_key_command`, or to move the shares to another host (`journal/design/wrapping-keys.md`).
+    /// Whether to convert wrapped secrets back, and store new ones in plain. It is off because a copy of the disk then
+    /// yields the shares. Turn it on to stop using `wrapping_key_command`, or to move the shares to another host
+    /// (`journal/design/wrapping-keys.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unwrap_secrets: bool,
     /// The node switches to `upgrade_binary` once this height is final.

@@ -61,6 +61,7 @@ struct ClientArguments {
     #[arg(long, value_name = "FILE")]
     high_water_mark: Option<PathBuf>,
     /// Exit with code 3 if the round of the latest certificate was due longer ago than this, or is far in the future
+    // `ClientOptions::freshness` says why it is off (journal/design/endpoint-redundancy.md).
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     max_age_ms: Option<u64>,
     /// For --max-age-ms: the Unix time of round 0 [default: that of the devnet in --directory]

@@ -21,6 +21,8 @@ pub struct DecommissionArguments {
     #[arg(long, conflicts_with = "force")]
     wait: bool,
     /// Do not ask the validator. If the committee still needs it, this counts as a lost disk
+    // It erases a validator that cannot report `can_delete_data`. It is off because that may destroy a share that a quorum
+    // needs. Use it only if the node no longer runs, and has left the committee (journal/design/migration.md).
     #[arg(long)]
     force: bool,
 }

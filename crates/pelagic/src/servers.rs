@@ -30,6 +30,8 @@ pub struct NodeArguments {
     #[arg(long, value_name = "DIR")]
     credentials_directory: Option<PathBuf>,
     /// Start without an anchor although the genesis file has version 1 or 2. Only for a chain whose genesis ceremony has not ended
+    // It lets a genesis that an earlier release began finish. It is off because such a genesis has no launch keys, so former
+    // founders could give the node a false group key (journal/design/identity-life-cycle.md).
     #[arg(long)]
     finish_genesis: bool,
     /// Only check that this version accepts the host's storage and swap, and exit. The validator may be running

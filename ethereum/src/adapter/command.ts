@@ -74,6 +74,8 @@ export function addAdapterCommand(program: Command): void {
       "the source of rosters; without it, the members stay",
       parseContractAddress,
     )
+    // It resizes the committee. It is off because the group key is only as strong as its smallest
+    // committee. Set it once the validators have a `committee_size_range` (journal/design/resizing.md).
     .option(
       "--size-contract <ADDRESS>",
       "the source of the committee's target size; without it, the size stays",

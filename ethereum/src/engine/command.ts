@@ -46,6 +46,8 @@ interface FollowOptions extends EngineOptions {
 export function addEngineOptions(command: Command, isMandatory: boolean): Command {
   return command
     .addOption(
+      // It is off in the adapter because the consensus client must then connect through this process.
+      // Set it if applications read the `finalized` tag (journal/design/engine-api.md).
       new Option(
         "--engine-url <URL>",
         "the chain node's Engine API, whose finalized tag then follows the certificates",

@@ -29,6 +29,7 @@ export function addProxyCommand(program: Command): void {
     .option("--osaka-time <SECONDS>", "the Unix time of the Osaka fork, or never", (text) =>
       text === "never" ? Infinity : parseTime(text),
     )
+    // The client's `freshness` says why it is off (journal/design/endpoint-redundancy.md).
     .option("--max-age-ms <MS>", "refuse a latest block whose round is older", parsePositive)
     .option("--genesis-time-ms <MS>", "the Unix time at which round 0 was due", parseTime)
     .option("--round-interval-ms <MS>", "the time between two rounds", parsePositive)
