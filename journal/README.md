@@ -164,6 +164,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Full-scale runs](measurements/full-scale-runs.md)
 - [400 validators on one machine](measurements/one-machine.md)
 - [One machine and Commonware Simplex, on 0.4.0-pre](measurements/one-machine-0.4.md)
+- [One million TLS clients](measurements/million-clients.md)
 - [Reads against nginx](measurements/range-reads.md)
 - [Measuring on many machines](measurements/regional-measurement.md)
 - [Runs in regions on the way to 0.4](measurements/regions-0.4.md)

@@ -30,7 +30,7 @@ That grows by `8 W` with each attempt. If only some members defer, either the Ca
 **Cost.** On such a chain, finality pauses for the rest of one refresh in every fourth epoch once a member has been unrestored for eight, or a dishonest one says so.
 If the refresh cannot end, each of those epochs lasts as long as its limit, at most 5 minutes. Longer epochs never pause, so links that cannot carry a
 refresh in that time still carry over. A roster still takes no effect while every handoff is too slow.
-Deferring the CarryOver for a handoff too would pause finality in every epoch with a roster, and the brief promises that rounds keep being certified.
+Deferring the CarryOver for a handoff too would pause finality in every epoch with a roster, and P6 promises that rounds keep being certified.
 
 **A first version** deferred for any unrestored member, for a time that grew with the sharing's age. A model testing it replaced the binaries of
 fb28473 one by one, and finality paused for 56 to 80 s: a restart sufficed, and the old members endorse no refresh during the lead. Now only a

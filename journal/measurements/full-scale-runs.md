@@ -63,7 +63,7 @@ In the run at bc3c42a, with one host's disk capped, or one host missing from A o
 
 ### Repeats at d4e2f34
 
-The 30-minute run needs about 60 core-hours, and 18 were available.
+The 30-minute run was not repeated, for lack of machine time.
 
 **Hosts with one core** would have fitted. The run failed P6 without any host fault, and was stopped after two minutes: heights took up to
 10.9 s in the first handoff, which carried over. With 17 or more validators on the core, the sampled host's load average was 18. The tunnel and

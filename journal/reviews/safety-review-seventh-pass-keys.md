@@ -65,4 +65,4 @@ from memory would fix only half of the cases. Larger committees need `f + 1` cor
 
 The dealer, the selection and budgets of drafts, the node's files, the data of 0.1 and 0.2 and the arithmetic were not reviewed.
 
-[latent-corruption.rs.txt](../latent-corruption.rs.txt) reproduces the violation that is still open, as a module of `tests/safety/`.
+One violation stayed open, and was [fixed later](../bugs/005-latent-blob-corruption.md).
