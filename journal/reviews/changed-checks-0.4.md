@@ -55,7 +55,7 @@ testbed's scenarios with 7 members and without the time limits. Paths are below 
 | `certificates.py` | `certificate.rs` parses, hashes and verifies with `blst`; `disk/group_secret.rs` interpolates | As strict, and as independent of the product. Its search of raw files is gone: see `cluster.py` |
 | `mutations.py` | `tests/checker.rs`, and the tests of `group_secret.rs` | Of its falsified records, four had no successor. **Restored:** an unknown block, an unknown committee, a missing receipt and a wrong one. The runner's findings (secrets, erasure, the verifier) are injected as events, so only the threshold, the search and the verifier probe are also tested at their source |
 | `scenarios.py` | The episodes of `long/random-faults.toml`, and `absence-and-disk-loss.toml` | All ten exist. A fault starts at a round, and no longer 0 to 60 ms into a height's agreement; the simulator and the simulated disk crash at every step |
-| `chain.py` | `runner/feed.rs` | It never submitted an accepted block again, and the testbed does after each restart. **Restored** as the process test `accepted_blocks_become_final_after_a_restart_without_another_submission`. It forked a fifth of the heights, in two or three ways. The testbed's forks have two sides; only the simulator and the `validator` fuzz target have more |
+| `chain.py` | `runner/feed.rs` | It never submitted an accepted block again, and the testbed does after each restart. **Restored** as the process test `accepted_blocks_become_final_after_a_restart_without_another_submission`. It forked a fifth of the heights, in two or three ways. The testbed's forks have two sides, and the `validator` fuzz target has four |
 | `clients.py` | `runner/clients.rs` and `convergence.rs` | The same requests. Fewer streams: the old checker followed every server, and a resumer follows one at a time, preferably a fault's target. At the end, up to 16 servers must serve every height, which was all of them at 13 members |
 | `network.py` | `runner/supervisor` | Its rosters permuted all indices, and no process test certified under such a roster. **Restored** as `members_sign_under_their_new_indices_after_a_permuted_roster`; the simulator shuffles its rosters. It awaited a full margin after each scenario. The testbed requires a share and all heights only at the end, and the margin has its own tests (`margin_*`) |
 | `cluster.py` | `runner/supervisor`, `disk/census.rs` and `power_loss.rs` | The same faults, and relays lose power too. **Less independent:** the census asks `pelagic audit`, where the old one searched the raw files. `checker_catches_disks_that_ignore_syncs` shows that it still detects a loss |
