@@ -57,11 +57,12 @@ impl LinkFaults {
 }
 
 /// Runs the validator of `config_path`. `behavior` is the JSON of a [`Behavior`].
-/// With a `trace_interval`, it traces the heights that are multiples of that.
+/// With a `trace_interval`, it traces the heights that are multiples of that, and `handoff_lead` applies.
 pub fn run_faulty_node(
     config_path: &Path,
     behavior: Option<&str>,
     trace_interval: Option<u64>,
+    handoff_lead: Option<u64>,
 ) -> Result<()> {
     pelagic_devnet::process::exit_with_supervisor()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
@@ -81,7 +82,10 @@ pub fn run_faulty_node(
         })?);
     };
     let file = Tracer::open_file(&config_path.with_file_name(""))?;
-    Ok(run_node_with(config, |startup, store, now| {
+    let mut genesis = pelagic_node::files::read_genesis_file(&config.genesis_file)?;
+    genesis.schedule.handoff_lead = handoff_lead.unwrap_or(genesis.schedule.handoff_lead);
+    Ok(run_node_with(config, |mut startup, store, now| {
+        startup.genesis = Arc::new(genesis);
         let mut machine = create_machine(startup, store, now)?;
         if path.exists() {
             machine = Box::new(FaultyLinks::new(machine, path));

@@ -13,7 +13,7 @@ use pelagic_node::files::read_text_file;
 use pelagic_testbed::{
     checker::{
         breakdown::Breakdown, check_history, count_durable_copies, history::History, latency::Outage,
-        plot::plot_latency,
+        phases::Phases, plot::plot_latency,
     },
     disk::damage::remove_directory,
     episodes::expand_episodes,
@@ -126,6 +126,8 @@ enum Command {
         behavior: Option<String>,
         #[arg(long)]
         trace: Option<u64>,
+        #[arg(long)]
+        handoff_lead: Option<u64>,
     },
 }
 
@@ -254,8 +256,8 @@ fn run_command(command: Command) -> Result<bool> {
         Command::Check { records, outage, ignore_latency, census: None } => {
             Ok(check_records(&records, &outage, ignore_latency)?.is_empty())
         }
-        Command::Node { config, behavior, trace } => {
-            run_faulty_node(&config, behavior.as_deref(), trace).map(|()| true)
+        Command::Node { config, behavior, trace, handoff_lead } => {
+            run_faulty_node(&config, behavior.as_deref(), trace, handoff_lead).map(|()| true)
         }
     }
 }
@@ -330,11 +332,13 @@ fn check_records(directory: &Path, outages: &[Outage], ignore_latency: bool) -> 
     let history = History::merge(read_records(directory)?)?;
     let report = check_history(&history, outages, ignore_latency);
     let breakdown = Breakdown::measure(&history, &report.latency);
-    let text = format!("{report}{breakdown}");
+    let phases = Phases::measure(&history);
+    let text = format!("{report}{breakdown}{phases}");
     print!("{text}");
     fs::write(directory.join("report.txt"), text)?;
     if history.scenario.trace_every_heights.is_some() {
         fs::write(directory.join("breakdown.csv"), breakdown.format_csv())?;
+        fs::write(directory.join("phases.csv"), phases.format_csv())?;
         let activities = history.other_events.iter().flat_map(|event| match event {
             Event::Activity(activities) => activities.as_slice(),
             _ => &[],

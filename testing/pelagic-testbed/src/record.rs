@@ -18,7 +18,7 @@ use crate::{
     disk::{census::Census, damage::list_files, group_secret::SecretFindings},
     network::emulator::EmulationReport,
     scenario::{Action, Scenario},
-    trace::{Span, activity::Activity},
+    trace::{Span, activity::Activity, milestones::Milestone},
 };
 
 /// One line of a record file.
@@ -45,6 +45,8 @@ pub enum Event {
     Upstreams { relay: String, validators: Vec<usize> },
     /// The trace of a validator.
     Spans { validator: usize, spans: Vec<Span> },
+    /// The ceremony steps of a traced validator.
+    Milestones { validator: usize, milestones: Vec<Milestone> },
     /// The sums of a host's traced validators, per second.
     Activity(Vec<Activity>),
     /// What the emulator of the regions did during the run.

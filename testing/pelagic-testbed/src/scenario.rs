@@ -76,6 +76,9 @@ pub struct CommitteeSettings {
     pub sizes: Vec<u16>,
     /// Heights per epoch.
     pub epoch_length: u64,
+    /// Overrides the heights of a handoff's lead, which no release allows, so it needs `trace_every_heights`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub handoff_lead: Option<u64>,
     /// Overrides the length of a ceremony's windows.
     pub phase_window_ms: Option<u64>,
     /// The number of rosters that the chain submits, one per epoch.
@@ -90,6 +93,7 @@ impl Default for CommitteeSettings {
             validators: 400,
             sizes: Vec::new(),
             epoch_length: 43_200,
+            handoff_lead: None,
             phase_window_ms: None,
             handoffs: 0,
             churn: Count::Relative("10%".to_owned()),
@@ -453,6 +457,13 @@ impl Scenario {
         let size = self.committee.validators;
         ensure!((4..=1000).contains(&size), "committee.validators {size} is outside 4..=1000");
         ensure!(self.committee.epoch_length > 0, "committee.epoch_length must be positive");
+        if let Some(lead) = self.committee.handoff_lead {
+            ensure!(self.trace_every_heights.is_some(), "committee.handoff_lead needs --trace");
+            ensure!(
+                (1..self.committee.epoch_length).contains(&lead),
+                "committee.handoff_lead {lead} must be positive and below epoch_length"
+            );
+        }
         ensure!(self.feed.round_interval_ms > 0, "feed.round_interval_ms must be positive");
         ensure!(self.feed.skip_percent < 100, "feed.skip_percent must be below 100");
         ensure!(
@@ -557,6 +568,11 @@ impl Scenario {
     /// Returns the number of members that the selector of `fault` picks.
     pub fn get_target_count(&self, fault: &Fault) -> usize {
         fault.count.as_ref().map_or(0, |count| self.resolve_count(count).expect("the scenario is valid"))
+    }
+
+    /// Returns the heights of a handoff's lead, in epochs of up to an hour.
+    pub fn compute_handoff_lead(&self) -> u64 {
+        self.committee.handoff_lead.unwrap_or(self.committee.epoch_length / 2)
     }
 
     /// Returns the length of a ceremony's windows, unless it is the genesis file's default.

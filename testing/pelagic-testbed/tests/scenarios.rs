@@ -362,6 +362,9 @@ fn emulated_regions_delay_streams_on_limited_links() {
     for kind in ["running", "Block", "Vote", "Quorum", "Partial", "Acknowledgement", "Receipt", "log/Vote"] {
         assert!(table.contains(&format!(",{kind},")), "{kind} is not in {table}");
     }
+    for step in ["Opened", "Completed", "Activated", "Derived"] {
+        assert!(report.contains(&format!("epoch 0 {step}, ")), "{step} is not in {report}");
+    }
 }
 
 fn assert_floor_holds(directory: &TempDir) {

@@ -188,7 +188,11 @@ impl fmt::Display for Breakdown<'_> {
         if self.sample_count > 0 {
             writeln!(formatter, "critical paths of {count} of {} samples, mean ms:", self.sample_count)?;
         }
-        for (label, paths) in [("all", &self.paths[..]), ("slowest 2%", &self.paths[count * 98 / 100..])] {
+        for (label, paths) in [
+            ("all", &self.paths[..]),
+            ("middle 10%", &self.paths[count * 45 / 100..count * 55 / 100]),
+            ("slowest 1%", &self.paths[count * 99 / 100..]),
+        ] {
             let compute_mean = |get_value: &dyn Fn(&CriticalPath) -> f64| {
                 paths.iter().map(get_value).sum::<f64>() / paths.len() as f64
             };

@@ -11,6 +11,7 @@ pub mod history;
 pub mod latency;
 mod liveness;
 mod monotonicity;
+pub mod phases;
 pub mod plot;
 mod resharing;
 mod safety;

@@ -67,7 +67,7 @@ pub fn check_handoffs(history: &History, outages: &[Outage], ignore_latency: boo
     for (&epoch, &(count, _)) in epochs.iter().filter(|(_, (count, _))| *count < scenario.committee.handoffs)
     {
         let next_height = FIRST_HEIGHT + (epoch + 1) * epoch_length;
-        let open_ms = history.get_release_ms(next_height - 1 - epoch_length / 2);
+        let open_ms = history.get_release_ms(next_height - 1 - scenario.compute_handoff_lead());
         let Some((open_ms, boundary_ms)) = open_ms.zip(history.get_release_ms(next_height)) else { continue };
         let (next_count, end_ms) = epochs.get(&(epoch + 1)).copied().unwrap_or((count, boundary_ms));
         let faults =

@@ -78,6 +78,9 @@ impl Member {
         entry
             .command
             .extend(context.scenario.trace_every_heights.map(|interval| format!("--trace={interval}")));
+        entry
+            .command
+            .extend(context.scenario.committee.handoff_lead.map(|lead| format!("--handoff-lead={lead}")));
         let shim = (actions.iter().any(Action::needs_shim))
             .then(|| Shim::install(&directory.join("shim"), &entry.data_directory))
             .transpose()?;

@@ -60,11 +60,14 @@ impl Activity {
         self.kinds.entry(kind.to_owned()).or_default()
     }
 
-    pub(super) fn record_send(&mut self, payload: &[u8], recipient_count: usize) {
-        let totals = self.get_totals(&name_message(payload));
+    /// Returns the message's kind.
+    pub(super) fn record_send(&mut self, payload: &[u8], recipient_count: usize) -> String {
+        let kind = name_message(payload);
+        let totals = self.get_totals(&kind);
         totals.validator_count = 1;
         totals.sent_count += recipient_count as u64;
         totals.sent_bytes += (payload.len() * recipient_count) as u64;
+        kind
     }
 
     pub(super) fn record_conditions(&mut self, conditions: NetworkConditions) {
@@ -161,7 +164,7 @@ mod tests {
         let poll = Message::Poll { nonce: Bytes([0; 16]) }.encode();
         let create_activity = |second, recipient_counts: &[usize]| {
             let mut activity = Activity { second, ..Activity::default() };
-            recipient_counts.iter().for_each(|count| activity.record_send(&poll, *count));
+            recipient_counts.iter().for_each(|count| drop(activity.record_send(&poll, *count)));
             activity
         };
         let activities = [create_activity(11, &[1, 2]), create_activity(9, &[1]), create_activity(11, &[4])];

@@ -1,7 +1,8 @@
 //! Records what each validator waited for before each of its messages, so that the checker can follow a height's
-//! critical path, and its [`activity`]. It wraps the state machine, and changes no input or effect.
+//! critical path, its [`activity`] and its [`milestones`]. It wraps the state machine, and changes no input or effect.
 
 pub mod activity;
+pub mod milestones;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -26,13 +27,19 @@ use pelagic_protocol::{
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use self::activity::{Activity, name_input};
+use self::{
+    activity::{Activity, name_input},
+    milestones::{Milestone, ReachedSteps, Usage},
+};
 
 const TRACE_FILE: &str = "trace.json";
 /// The kind of the work that no input has caused.
 const TIMERS: &str = "Timers";
 /// A killed validator loses the spans of up to this long.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+/// The resolution of milestones.
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const ENDORSEMENT: &str = "Ceremony/Endorsement";
 /// How far below the published height the causes are kept.
 const RETAINED_HEIGHT_COUNT: u64 = 64;
 
@@ -78,7 +85,7 @@ pub fn abbreviate_peer(peer: &PeerId) -> u32 {
     u32::from_le_bytes(peer.0.as_chunks().0[0])
 }
 
-/// Returns the spans or the activity that the validator in `directory` has written, without a torn line.
+/// Returns the spans, activity or milestones that the validator in `directory` has written, without a torn line.
 pub fn read_trace<Line: DeserializeOwned>(directory: &Path) -> Vec<Line> {
     let text = fs::read_to_string(directory.join(TRACE_FILE)).unwrap_or_default();
     text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
@@ -182,6 +189,11 @@ pub struct Tracer {
     activity: Activity,
     /// The kind of the input whose effects are being polled.
     input_name: String,
+    reached_steps: ReachedSteps,
+    /// When the status was last read.
+    status_time: Duration,
+    /// Whether it has sent an endorsement since then.
+    has_endorsed: bool,
 }
 
 impl Tracer {
@@ -203,6 +215,9 @@ impl Tracer {
             pending_sequence: None,
             activity: Activity::default(),
             input_name: TIMERS.to_owned(),
+            reached_steps: ReachedSteps::default(),
+            status_time: Duration::ZERO,
+            has_endorsed: false,
         }
     }
 
@@ -235,6 +250,18 @@ impl Tracer {
         activity.record_conditions(self.machine.get_network_conditions());
         if activity.second > 0 {
             self.write_line(&activity);
+        }
+    }
+
+    fn record_milestones(&mut self) {
+        if self.clocks.unix < self.status_time + STATUS_INTERVAL {
+            return;
+        }
+        self.status_time = self.clocks.unix;
+        let has_endorsed = mem::take(&mut self.has_endorsed);
+        for (epoch, step) in self.reached_steps.add_status(&self.machine.get_status(), has_endorsed) {
+            let (time_ms, usage) = (self.status_time.as_millis() as u64, Usage::read_own(self.clocks.sync));
+            self.write_line(&Milestone { epoch, step, time_ms, usage });
         }
     }
 
@@ -290,9 +317,12 @@ impl StateMachine for Tracer {
         let (_, effect) = self.time_call(|machine| machine.poll_effect(now));
         match &effect {
             Some(Effect::Send { recipients, payload, .. }) => {
-                self.activity.record_send(payload, recipients.len())
+                self.has_endorsed |= self.activity.record_send(payload, recipients.len()) == ENDORSEMENT;
             }
-            None => TIMERS.clone_into(&mut self.input_name),
+            None => {
+                TIMERS.clone_into(&mut self.input_name);
+                self.record_milestones();
+            }
             _ => {}
         }
         match &effect {

@@ -157,7 +157,12 @@ impl Supervisor {
         let validators: BTreeMap<u32, u32> =
             (0..self.next_validator).map(abbreviate).collect::<Result<_>>()?;
         for &validator in self.members.keys() {
-            let mut spans = read_trace::<Span>(&self.deployment.get_validator_directory(validator));
+            let directory = self.deployment.get_validator_directory(validator);
+            let milestones = read_trace(&directory);
+            self.context
+                .recorder
+                .record_event(Event::Milestones { validator: validator as usize, milestones });
+            let mut spans = read_trace::<Span>(&directory);
             for span in &mut spans {
                 span.sender = span.sender.and_then(|peer| validators.get(&peer).copied());
             }

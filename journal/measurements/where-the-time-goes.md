@@ -1,0 +1,8 @@
+# Where the time goes
+
+## Questions that need several machines
+
+Each was written before its cluster started.
+
+1. **Where do a height, a genesis and a handoff spend their time at full size, on 27a766a0?** No cluster has run that code, and one machine can run neither 1,000 members nor 400
+   at 100 ms. Two deployments of 24 hosts of 8 cores, traced: 1,000 at 200 ms and 400 at 100 ms, each with a third paused through a handoff.
