@@ -29,12 +29,13 @@ pub struct Phases {
 impl Phases {
     /// Collects the milestones of `history`.
     pub fn measure(history: &History) -> Self {
+        let scenario = &history.scenario;
+        let founder_count = usize::from(scenario.build_plan().get_founder_count());
         let traces = history.other_events.iter().filter_map(|event| match event {
             Event::Milestones { validator, milestones } => Some((*validator, milestones.as_slice())),
             _ => None,
         });
-        let scenario = &history.scenario;
-        Self::collect_intervals(traces, |epoch| {
+        Self::collect_intervals(traces, founder_count, |epoch| {
             let boundary = FIRST_HEIGHT + epoch * scenario.committee.epoch_length;
             history.get_release_ms(boundary.checked_sub(scenario.compute_handoff_lead())?)
         })
@@ -42,13 +43,16 @@ impl Phases {
 
     fn collect_intervals<'a>(
         traces: impl Iterator<Item = (usize, &'a [Milestone])>,
+        founder_count: usize,
         find_lead_start_ms: impl Fn(u64) -> Option<u64>,
     ) -> Self {
         let (mut intervals, mut origins_ms) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (validator, milestones) in traces {
             // A restarted process reports its steps again, and its usage counts from 0.
             let length = milestones.iter().skip(1).take_while(|end| end.step != Step::Started).count();
-            for (&start, &end) in milestones.iter().tuple_windows().take(length) {
+            let pairs = milestones.iter().tuple_windows().take(length);
+            // A joiner only replays the genesis.
+            for (&start, &end) in pairs.filter(|(_, end)| end.epoch > 0 || validator < founder_count) {
                 intervals.entry((end.epoch, end.step)).or_default().push(Interval { validator, start, end });
                 let origin_ms = find_lead_start_ms(end.epoch).unwrap_or(start.time_ms);
                 let earliest_ms = origins_ms.entry(end.epoch).or_insert(origin_ms);
@@ -125,14 +129,14 @@ mod tests {
     use crate::trace::milestones::Usage;
 
     #[test]
-    fn separates_the_last_tenth_and_ignores_restarted_processes() {
+    fn separates_the_last_tenth_and_ignores_joiners_and_restarted_processes() {
         let create_milestone = |step, time_ms, user_ms, sync_ms| Milestone {
             epoch: 0,
             step,
             time_ms,
             usage: Usage { user_ms, sync_ms, ..Usage::default() },
         };
-        let traces = Vec::from_iter((1..=10).map(|second| {
+        let traces = Vec::from_iter((1..=11).map(|second| {
             let (user_ms, sync_ms) = if second < 10 { (250 * second, 0) } else { (0, 5_000) };
             [
                 create_milestone(Step::Started, 7_000, 30, 0),
@@ -141,7 +145,8 @@ mod tests {
                 create_milestone(Step::Opened, 99_000, 0, 0),
             ]
         }));
-        let phases = Phases::collect_intervals(traces.iter().map(|trace| &trace[..]).enumerate(), |_| None);
+        let phases =
+            Phases::collect_intervals(traces.iter().map(|trace| &trace[..]).enumerate(), 10, |_| None);
         let expected = "  epoch 0 Opened, 10 validators: 5.0 / 9.0 / 10.0 (validator 9); \
                         first 90%: 25.0 / 0.0 / 0.0 / 0.0; the rest: 0.0 / 0.0 / 0.0 / 50.0";
         assert_eq!(Vec::from_iter(phases.to_string().lines().skip(1)), [expected]);
