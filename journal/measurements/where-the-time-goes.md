@@ -7,3 +7,59 @@ Each was written before its cluster started.
 1. **Where do a height, a genesis and a handoff spend their time at full size, on 27a766a0?** No cluster has run that code, and one machine can run neither 1,000 members nor 400
    at 100 ms. Two deployments of 24 hosts of 8 cores, traced: 1,000 at 200 ms and 400 at 100 ms, each with a third paused through a handoff.
 2. **How much of that is the starved hosts, and do the first changes end the handoffs?** The same runs on the 24 least starved of 30 or 33 hosts, after a bare protocol on the same hosts.
+
+## Method
+
+Hosts are shared virtual machines of 8 EPYC cores with AVX-512 IFMA, whose traffic crosses a user-space tunnel at an MTU of 1,500. Three regions have round trips of 80, 160 and 220 ms and 0.2% loss.
+Each also has a host of 2 cores with a relay and its clients. chrony keeps the clocks together, and a sampler reads each host's counters every 2 s. Validators keep their data on the root disk.
+Traced runs use `committee.handoff_lead`, which leaves 60 or 80 s before the lead instead of half an epoch. Latency is p50 / p99 / maximum in ms.
+
+**The limits** are computed:
+
+- A height: the network's [floor](../../docs/testbed.md#the-floor) of 330 ms, two syncs of 0.5 ms, three combinations (1.5 ms for 267 signatures, and proportionally more for 667), and three steps in which a host's
+  members share its cores for 0.4 ms each.
+- A genesis: the user time that its validators were measured to need, spread over all 192 cores, plus ten round trips of 220 ms. So this limit takes the present code's arithmetic as given.
+- A handoff: the larger of two times. One is the 28 or 183 MB that each process needs, through a tunnel of 45,000 full packets per second. The other is the arithmetic threads' time, spread over all cores.
+  A handoff does not aim at this limit: it spreads its downloads over 70% of its lead, so as not to delay heights.
+
+**The shares** are measured in each validator's process, for the first 90% to reach a step, from the step before. Computing is user time, sending is kernel time, and disk is the time with a journal write pending.
+A process's threads add up, and the rest is waiting.
+
+## 1. On 27a766a0, on unselected hosts
+
+One traced run each, with a third paused.
+
+| | 1,000 at 200 ms | Limit | 400 at 100 ms | Limit |
+| --- | --- | --- | --- | --- |
+| A height | 703 / 5,838 / 7,077 | 347 | 539 / 1,019 / 1,477 | 338 |
+| The same before the lead, by window: p50; p99 | 450 to 497; 678 to 687 | | 442 to 447; 723 to 823 | |
+| The genesis | 62 s | 12 s | 26 s | 4 s |
+| The handoff | **carried over** after 563 s | 86 s | **carried over** after 142 s | 7 s |
+
+| Mean critical path, ms | Total | Network | Computing | Disk | Waiting: for the block; in transit; in validators; for delivery |
+| --- | --- | --- | --- | --- | --- |
+| 1,000, the middle 10% | 703 | 284 | 13 | 69 | 66; 209; 49; 13 |
+| 1,000, the slowest 1% | 6,545 | 430 | 133 | 546 | 59; 3,600; 1,760; 18 |
+| 400, the middle 10% | 540 | 301 | 12 | 79 | 23; 98; 20; 8 |
+| 400, the slowest 1% | 1,139 | 187 | 42 | 228 | 193; 370; 101; 18 |
+
+| Step | 1,000: half / 90% / last, s | Computing / sending / disk / run queue, % | 400: half / 90% / last, s | The same shares | The rest waits for |
+| --- | --- | --- | --- | --- | --- |
+| Genesis: has the Open | 29.1 / 29.3 / 30.5 | 4.0 / 2.3 / 0.1 / 39 | 8.9 / 9.0 / 10.0 | 4.7 / 3.5 / 0.3 / 14 | connections and registrations |
+| has acknowledged | 46.9 / 51.7 / 53.1 | 2.2 / 1.1 / 0 / 5 | 13.6 / 14.3 / 14.7 | 2.6 / 1.9 / 0 / 4 | the dealers' contributions |
+| has `q` complete dealings | 56.8 / 57.4 / 57.9 | 2.5 / 0.7 / 0 / 1 | 22.7 / 23.3 / 23.7 | 1.4 / 0.8 / 0 / 0 | the others' acknowledgements |
+| has the Activate | 57.9 / 58.0 / 58.3 | 3.9 / 2.4 / 2.4 / 23 | 23.3 / 23.4 / 23.7 | 6.2 / 3.6 / 2.3 / 14 | agreement |
+| has its share | 58.4 / 59.1 / 61.5 | 9.1 / 2.8 / 0.1 / 84 | 23.4 / 24.0 / 24.8 | 8.1 / 3.8 / 0 / 15 | a processor |
+| Handoff: has the Open | 17.0 / 17.2 / 18.8 | 3.0 / 1.5 / 4.6 / 10 | 5.5 / 5.6 / 5.7 | 3.4 / 2.1 / 5.5 / 4 | the lead, and then absent members' keys |
+| has `q` complete dealings | 301.2 / 302.0 / 302.5 | 5.0 / 2.2 / 6.2 / 22 | 63.1 / 63.6 / 63.9 | 8.0 / 3.8 / 8.7 / 14 | paced dealings, and the slowest receivers |
+| has endorsed | 546 / 557 / **399 of 667 by 563** | 10.2 / 3.0 / 4.6 / 29 | 95 / 97 / **263 of 267 by 142** | 9.4 / 3.5 / 7.0 / 10 | paced completions |
+
+**Why the last were last: slower machines.** With exactly `q` members, each step waits for all. At 1,000, three hosts lost 56, 36 and 28% of their time to other guests, against a median of 8%. They sent 66% of the
+last signatures, and 79% of those of the slowest 1%. At 400, three hosts with 43 to 52% sent 77%, and 94%. Their members were also the last to endorse. Within a ceremony's other steps the tail is 1 to 3 s.
+
+**What is ours.**
+
+- The median host was 30 to 50% idle, and its tunnel carried at most 152 Mbit/s. Completions moved at 0.47 MB/s at most while no member was braked, so the plan left no slack for the 80 s in which the brake had slowed the dealings.
+- At 400, members of the host with up to 67% steal were braked to 100 kB/s, and four of them never endorsed. The other 263 had waited for them since second 97.
+- During a ceremony, a final height costs the main thread 1.4 to 1.8 ms instead of 0.5 at 1,000, and 0.8 instead of 0.3 at 400.
+- From its Open on, a genesis mostly waits.
