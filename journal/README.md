@@ -168,6 +168,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Reads against nginx](measurements/range-reads.md)
 - [Measuring on many machines](measurements/regional-measurement.md)
 - [Runs in regions on the way to 0.4](measurements/regions-0.4.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [Release check of 0.1.0](measurements/release-check.md)
 - [The full-size runs of version 0.2](measurements/release-runs-0.2.md)
 - [Long searches of seeds](measurements/seed-searches-0.3.md)
