@@ -10,7 +10,8 @@ use std::time::Duration;
 const PIPELINE_DURATION: Duration = Duration::from_secs(6);
 /// A chain with long rounds can still submit a batch of blocks.
 const MIN_PIPELINE_DEPTH: u64 = 16;
-const MAX_PIPELINE_DEPTH: u64 = 256;
+/// The `pipeline_depth` of the shortest rounds.
+pub const MAX_PIPELINE_DEPTH: u64 = 256;
 /// Bounds `pipeline_depth` times the committee size, and with it the signatures that dishonest members can have buffered.
 const MAX_PIPELINE_VOTE_COUNT: u64 = 1 << 16;
 /// Bounds `max_deferred_messages` times the committee size.
@@ -23,6 +24,11 @@ const MAX_PENDING_HEIGHT_COUNT: u64 = 16_384;
 /// Returns how many rounds start within `duration`.
 pub fn count_rounds(duration: Duration, round_interval: Duration) -> u64 {
     duration.as_nanos().div_ceil(round_interval.as_nanos()) as u64
+}
+
+/// Returns the highest `pipeline_depth` of a chain whose genesis has `committee_size` members.
+pub fn compute_max_pipeline_depth(committee_size: u64) -> u64 {
+    MAX_PIPELINE_DEPTH.min(MAX_PIPELINE_VOTE_COUNT / committee_size)
 }
 
 /// The limits of one chain. Each is at least 1, and the simulator draws most from its seed.
@@ -60,7 +66,7 @@ impl HeightLimits {
         // At most two epochs have a committee. S15 must also end within fewer epochs than R7 allows.
         let pipeline_depth = count_rounds(PIPELINE_DURATION, round_interval)
             .min(2 * epoch_length)
-            .clamp(MIN_PIPELINE_DEPTH, MAX_PIPELINE_DEPTH.min(MAX_PIPELINE_VOTE_COUNT / committee_size));
+            .clamp(MIN_PIPELINE_DEPTH, compute_max_pipeline_depth(committee_size));
         let steady_depth = count_rounds(max_round_trip * 4, round_interval).clamp(2, pipeline_depth);
         Self {
             pipeline_depth,

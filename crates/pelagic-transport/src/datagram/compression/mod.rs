@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use pelagic_types::height_limits::{MAX_PIPELINE_DEPTH, compute_max_pipeline_depth};
 use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
@@ -22,16 +23,17 @@ use self::delta::decode_delta;
 use self::format::{Content, Digest, Frame, Step, compress_message, compute_digest};
 use self::store::{FragmentStore, Quota};
 
-/// The fragments of this validator's own signatures that it keeps: those of 85 heights.
-const OWN_FRAGMENT_COUNT: usize = 256;
+/// The fragments of this validator's own signatures that it keeps: four for each height of the deepest pipeline.
+const OWN_FRAGMENT_COUNT: usize = 4 * MAX_PIPELINE_DEPTH as usize;
 /// The fragments that it keeps for each peer: two share keys during a refresh, and two subjects.
 const PEER_FRAGMENT_COUNT: usize = 4;
 /// The steps in which a peer may await an outcome from one collector. Any further outcome is sent whole.
 const RECENT_SUBJECT_COUNT: usize = 8;
-/// The bytes that may be held for one peer: about 25 signatures.
-const MAX_HELD_SIZE: usize = 4 << 10;
+/// The bytes that may be held for each height of a peer's pipeline: two signatures. A backlog sends those of all its
+/// heights at once, and a dropped one is repeated only after a timeout.
+const HELD_SIZE_PER_HEIGHT: usize = 800;
 /// What one held message costs against that, on top of its bytes.
-const HELD_ENTRY_COST: usize = 48;
+const HELD_ENTRY_COST: usize = 256;
 /// By then, the sender has retried on the stream whatever it still needs.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The `i`-th sender that names an unknown fragment is asked for it with the probability `2 / min(i, this)`. That takes
@@ -83,6 +85,11 @@ pub(super) struct Compressor {
 /// Returns a short form of `digest`, which is never 0. A false match only causes a request.
 fn get_tag(digest: &Digest) -> u32 {
     u32::from_le_bytes(*digest.first_chunk().expect("a digest has 16 bytes")) | 1
+}
+
+/// Returns the bytes that may be held for each of `peer_count` peers.
+fn compute_max_held_size(peer_count: usize) -> usize {
+    compute_max_pipeline_depth(peer_count as u64) as usize * HELD_SIZE_PER_HEIGHT
 }
 
 /// Returns whether `tag` is new, and then replaces the oldest of `tags`.
@@ -191,8 +198,9 @@ impl Compressor {
     }
 
     fn hold_message(&mut self, now: Instant, peer: PeerId, missing_digest: &Digest, message: &[u8]) {
+        let max_held_size = compute_max_held_size(self.peers.len().max(1));
         let state = self.peers.entry(peer).or_default();
-        if state.held_size + HELD_ENTRY_COST + message.len() > MAX_HELD_SIZE {
+        if state.held_size + HELD_ENTRY_COST + message.len() > max_held_size {
             return;
         }
         state.held_size += HELD_ENTRY_COST + message.len();

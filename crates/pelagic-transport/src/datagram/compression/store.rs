@@ -38,7 +38,7 @@ impl FragmentStore {
         digest: Digest,
         fragment: &[u8],
     ) {
-        if quota.touch_digest(&digest) {
+        if self.fragments.contains_key(&digest) && quota.touch_digest(&digest) {
             return;
         }
         if quota.0.len() == CAPACITY {

@@ -129,6 +129,44 @@ fn own_signature_releases_the_held_ones_which_have_caused_few_requests() {
     assert!(collector.peers.values().all(|state| state.held_size == 0));
 }
 
+/// Returns the subjects of the deepest pipeline, step by step.
+fn list_pipeline_subjects() -> Vec<Subject> {
+    let heights = Vec::from_iter((1..=MAX_PIPELINE_DEPTH).map(create_steps));
+    (0..3).flat_map(|step| heights.iter().map(move |steps| steps[step].0.clone())).collect()
+}
+
+#[test]
+fn collector_holds_one_step_of_a_whole_pipeline_until_it_has_signed() {
+    let [mut signer, mut collector] = [(); 2].map(|()| Compressor::default());
+    for subjects in list_pipeline_subjects().chunks(MAX_PIPELINE_DEPTH as usize) {
+        let payloads = Vec::from_iter(subjects.iter().map(|subject| encode_signature(subject, SIGNER)));
+        for payload in &payloads {
+            assert_eq!(
+                receive_frames(&mut collector, SIGNER, &send_message(&mut signer, COLLECTOR, payload)),
+                []
+            );
+        }
+        for subject in subjects {
+            send_message(&mut collector, SIGNER, &encode_signature(subject, COLLECTOR));
+        }
+        assert!(receive_frames(&mut collector, SIGNER, &[]) == payloads);
+    }
+}
+
+#[test]
+fn collector_keeps_its_subjects_of_a_whole_pipeline() {
+    let [mut signer, mut collector] = [(); 2].map(|()| Compressor::default());
+    let subjects = list_pipeline_subjects();
+    for subject in &subjects {
+        send_message(&mut collector, SIGNER, &encode_signature(subject, COLLECTOR));
+    }
+    for subject in &subjects {
+        let payload = encode_signature(subject, SIGNER);
+        let frames = send_message(&mut signer, COLLECTOR, &payload);
+        assert_eq!(receive_frames(&mut collector, SIGNER, &frames), [payload]);
+    }
+}
+
 #[test]
 fn peer_claims_bounded_memory_and_evicts_no_fragment_of_another() {
     let [mut signer, mut collector] = [(); 2].map(|()| Compressor::default());
@@ -142,7 +180,7 @@ fn peer_claims_bounded_memory_and_evicts_no_fragment_of_another() {
         receive_frames(&mut collector, flooder, &[Frame::Fragment(&seed.to_le_bytes()).encode(), unknown]);
     }
     assert_eq!(collector.store.count_fragments(), 3 + PEER_FRAGMENT_COUNT);
-    assert!((1..MAX_HELD_SIZE / HELD_ENTRY_COST).contains(&collector.held.len()));
+    assert!((1..=compute_max_held_size(2) / HELD_ENTRY_COST).contains(&collector.held.len()));
     assert_eq!(receive_frames(&mut collector, SIGNER, &frames[1..]), [payload]);
 
     collector.drop_expired(Instant::now() + HOLD_TIMEOUT);
