@@ -84,7 +84,12 @@ impl Targets {
 
     /// Returns the targets of `step` at `width`, perhaps with repetitions.
     pub fn iterate_targets(&self, step: Step, width: Width) -> impl Iterator<Item = u16> {
-        let ranks = self.witness_ranks[step as usize].filter(|_| width >= Width::Normal);
+        let ranks = match width {
+            Width::Narrow => None,
+            Width::Normal => self.witness_ranks[step as usize],
+            // The first target becomes the standing collector, and one thread must not get all three steps.
+            Width::Wide => Some(step as usize),
+        };
         let witnesses = ranks.map(|rank| &self.collectors[rank % self.ranked_count]);
         let others = self.collectors.iter().chain(&self.reserves).filter(move |_| width == Width::Wide);
         self.proposers.iter().chain(witnesses).chain(others).copied()
