@@ -114,7 +114,7 @@ impl Config {
             collector_count: 8,
             backup_count: 8,
             hedging_delay: scale_round_trip(48),
-            min_hinted_committee_size: 64,
+            min_hinted_committee_size: 32,
 
             retry_delay: scale_round_trip(320),
             min_retry_interval: scale_round_trip(200),
