@@ -59,7 +59,9 @@ impl Strategy for ForgedSegments {
                 | SegmentMessage::Tally { .. }
                 | SegmentMessage::LeaverTally { .. } => {}
             },
-            Message::Response { request: Request::SegmentSeal(_) | Request::Chunk { .. }, payload } => {
+            Message::Response { request: Request::SegmentSeal(_) | Request::Chunk { .. }, payload }
+                if !payload.is_empty() =>
+            {
                 let index = context.draw_index(payload.len());
                 payload[index] ^= 1;
             }
