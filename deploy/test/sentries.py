@@ -3,6 +3,7 @@
 import signal
 import time
 
+from sentry_addresses import check_address_layouts
 from sentry_hosts import (
     BINARY,
     CLIENT_PORT,
@@ -152,6 +153,7 @@ def main() -> None:
             check_recovery_from_no_sentry,
             check_relay_follows,
             check_nothing_has_leaked,
+            check_address_layouts,
         ):
             started_at = time.monotonic()
             step(committee)

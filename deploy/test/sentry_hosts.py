@@ -99,8 +99,8 @@ class Host:
 
 
 class Sentry(Host):
-    def start_service(self) -> None:
-        self.process = self.start_process(f"set -a; source sentry.env; exec {BINARY} sentry")
+    def start_service(self, options: str = "") -> None:
+        self.process = self.start_process(f"set -af; source sentry.env; exec {BINARY} sentry {options}")
 
     def inject_fault(self, fault: str) -> Callable[[], object]:
         """Returns the function that ends `fault`."""

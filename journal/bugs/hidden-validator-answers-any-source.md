@@ -14,4 +14,9 @@ filters only the output. The test had an input filter of its own, which hid this
 
 **Test.** `receives_only_the_datagrams_of_the_sentries` fails without the filter.
 
-**Cost.** A sentry must send from the address that the validator lists. Otherwise the peers' agreement messages use TCP.
+**Its regression.** A sentry must now send from the address that the validator dialed. With a wildcard in `--validator-listen` on a host with several
+addresses, the kernel chose another, the filter dropped every datagram, and agreement used TCP. No problem in the status named the cause.
+The sentry now sets each datagram's source (`IP_PKTINFO`) to the local address of the session's control connection.
+
+`deploy/test/sentry_addresses.py` tries six layouts in network namespaces. Four failed before that fix: a second address under `0.0.0.0`, the same under `[::]`, a second IPv6
+address, and a port mapping to a second address. The other two passed: explicit second addresses on both sides, and NAT with random source ports on both sides.

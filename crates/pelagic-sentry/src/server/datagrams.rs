@@ -1,10 +1,15 @@
 //! Forwards datagrams. Each that arrives causes at most one that is no larger, and only the validator chooses a destination.
 
-use std::net::SocketAddr;
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use pelagic_rate_limit::{Rate, RateLimiter};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::Instant;
 
@@ -21,12 +26,14 @@ pub(super) async fn forward_inbound(state: Arc<State>) {
     loop {
         let Ok(size) = state.peer_datagrams.recv(&mut buffer).await else { continue };
         let (now, metrics) = (Instant::now(), &state.metrics.inbound);
-        match state.get_serving_session().and_then(|session| *session.last_datagram.lock()) {
-            Some((destination, _))
+        match state.get_serving_session().map(|session| (session.local_ip, *session.last_datagram.lock())) {
+            Some((source, Some((destination, _))))
                 if size <= MAX_PAYLOAD_SIZE && limiter.compute_delay(now, INBOUND_RATE).is_zero() =>
             {
                 limiter.charge_cost(now, INBOUND_RATE, 1);
-                send_datagram(&state.validator_datagrams, &buffer[..size], destination, metrics).await;
+                let socket = &state.validator_datagrams;
+                let send = || send_from_source(socket, &buffer[..size], source, destination);
+                count_datagram(metrics, socket.async_io(Interest::WRITABLE, send).await);
             }
             _ => drop(metrics.dropped_datagrams.inc()),
         }
@@ -48,21 +55,40 @@ pub(super) async fn forward_outbound(state: Arc<State>) {
         match decoded {
             Some((_, [])) => {}
             Some((destination, payload)) => {
-                send_datagram(&state.peer_datagrams, payload, destination, metrics).await
+                count_datagram(metrics, state.peer_datagrams.send_to(payload, destination).await)
             }
             None => drop(metrics.dropped_datagrams.inc()),
         }
     }
 }
 
-async fn send_datagram(
+/// `source` has the family of `socket`. On a wildcard address, the kernel would otherwise choose it by the route.
+fn send_from_source(
     socket: &UdpSocket,
     bytes: &[u8],
+    source: IpAddr,
     destination: SocketAddr,
-    metrics: &DirectionMetrics,
-) {
-    match socket.send_to(bytes, destination).await {
-        Ok(_) => metrics.datagrams.inc(),
-        Err(_) => metrics.dropped_datagrams.inc(),
+) -> io::Result<usize> {
+    let (slices, destination) = ([IoSlice::new(bytes)], SockaddrStorage::from(destination));
+    let send_message = |control: ControlMessage<'_>| {
+        sendmsg(socket.as_raw_fd(), &slices, &[control], MsgFlags::empty(), Some(&destination))
     };
+    Ok(match source {
+        IpAddr::V4(ip) => {
+            let address = in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
+            send_message(ControlMessage::Ipv4PacketInfo(&in_pktinfo {
+                ipi_ifindex: 0,
+                ipi_spec_dst: address,
+                ipi_addr: address,
+            }))
+        }
+        IpAddr::V6(ip) => {
+            let address = in6_addr { s6_addr: ip.octets() };
+            send_message(ControlMessage::Ipv6PacketInfo(&in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: address }))
+        }
+    }?)
+}
+
+fn count_datagram(metrics: &DirectionMetrics, result: io::Result<usize>) {
+    if result.is_ok() { &metrics.datagrams } else { &metrics.dropped_datagrams }.inc();
 }

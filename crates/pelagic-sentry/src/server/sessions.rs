@@ -1,7 +1,7 @@
 //! The validator's connections: authentication, and the requests of a session.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ const RESPONSE_CAPACITY: usize = 4096;
 pub(super) struct Session {
     pub(super) id: u32,
     hello: Hello,
+    /// The address of this host that the validator dialed. It accepts datagrams from no other.
+    pub(super) local_ip: IpAddr,
     pub(super) responses: mpsc::Sender<Response>,
     pub(super) decoder: Mutex<DatagramDecoder>,
     /// The source and the time of the last authentic datagram.
@@ -50,9 +52,13 @@ pub(super) async fn accept_validator_connections(state: Arc<State>, listener: Tc
     loop {
         // No log has the source address, so that no log service learns it.
         let (state, (stream, _)) = (state.clone(), accept_connection(&listener).await);
+        let Ok(local_address) = stream.local_addr() else { continue };
         tokio::spawn(async move {
-            match state.handshakes.run_future(Box::pin(authenticate_connection(&state, stream))).await {
-                Some(Ok(Some((channel, hello)))) => serve_session(&state, channel, hello).await,
+            let authentication = Box::pin(authenticate_connection(&state, stream, local_address));
+            match state.handshakes.run_future(authentication).await {
+                Some(Ok(Some((channel, hello)))) => {
+                    serve_session(&state, channel, hello, local_address.ip()).await
+                }
                 Some(Ok(None)) => {}
                 Some(Err(_)) | None => drop(state.metrics.refused_connections.inc()),
             }
@@ -66,9 +72,10 @@ pub(super) async fn accept_validator_connections(state: Arc<State>, listener: Tc
 async fn authenticate_connection(
     state: &State,
     mut stream: TcpStream,
+    local_address: SocketAddr,
 ) -> io::Result<Option<(Channel, Hello)>> {
     configure_forwarded_socket(&stream)?;
-    let (mut preamble, local_address) = ([0; CONTROL_PREAMBLE.len()], stream.local_addr()?);
+    let mut preamble = [0; CONTROL_PREAMBLE.len()];
     stream.read_exact(&mut preamble).await?;
     if preamble == STREAM_PREAMBLE {
         let mut token = Token::default();
@@ -96,11 +103,17 @@ async fn authenticate_connection(
     Err(io::ErrorKind::PermissionDenied.into())
 }
 
-async fn serve_session(state: &Arc<State>, Channel { reader, mut writer, cipher }: Channel, hello: Hello) {
+async fn serve_session(
+    state: &Arc<State>,
+    Channel { reader, mut writer, cipher }: Channel,
+    hello: Hello,
+    local_ip: IpAddr,
+) {
     let (sender, mut responses) = mpsc::channel(RESPONSE_CAPACITY);
     let session = Arc::new(Session {
         id: fastrand::u32(..),
         hello,
+        local_ip,
         responses: sender,
         decoder: Mutex::new(DatagramDecoder::new(cipher)),
         last_datagram: Mutex::default(),
