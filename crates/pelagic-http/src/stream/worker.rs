@@ -41,6 +41,8 @@ pub(super) struct Worker {
     entries: Slab<Entry>,
     /// Each entry's `timer_ms`, with its index.
     timers: BTreeSet<(u64, usize)>,
+    /// The indices of the subscribers that follow the head, so that a height visits no other.
+    followers: BTreeSet<usize>,
     last_read_id: u64,
 }
 
@@ -67,7 +69,15 @@ impl Drop for PendingRead {
 
 impl Worker {
     pub(super) fn new(context: Arc<StreamContext>, mailbox: Arc<Mailbox>, poll: Poll) -> Self {
-        Self { context, mailbox, poll, entries: Slab::new(), timers: BTreeSet::new(), last_read_id: 0 }
+        Self {
+            context,
+            mailbox,
+            poll,
+            entries: Slab::new(),
+            timers: BTreeSet::new(),
+            followers: BTreeSet::new(),
+            last_read_id: 0,
+        }
     }
 
     pub(super) fn run(mut self, receiver: &Receiver<Message>) {
@@ -130,10 +140,8 @@ impl Worker {
     }
 
     fn broadcast_head(&mut self, feed: &mut Feed<'_>) {
-        for index in 0..self.entries.capacity() {
-            if self.entries.get(index).is_some_and(|entry| entry.subscriber.follows_head()) {
-                self.serve_subscriber(feed, index, Input::Progress);
-            }
+        for index in Vec::from_iter(self.followers.iter().copied()) {
+            self.serve_subscriber(feed, index, Input::Progress);
         }
     }
 
@@ -176,11 +184,16 @@ impl Worker {
 
     fn serve_subscriber(&mut self, feed: &mut Feed<'_>, index: usize, input: Input) {
         let Some(Entry { subscriber, timer_ms, .. }) = self.entries.get_mut(index) else { return };
-        let was_live = subscriber.is_live();
+        let (was_live, was_follower) = (subscriber.is_live(), subscriber.follows_head());
         let request = subscriber.handle_input(feed, input);
         match (was_live, subscriber.is_live()) {
             (false, true) => drop(self.context.metrics.subscribers.inc()),
             (true, false) => drop(self.context.metrics.subscribers.dec()),
+            _ => {}
+        }
+        match (was_follower, subscriber.follows_head()) {
+            (false, true) => _ = self.followers.insert(index),
+            (true, false) => _ = self.followers.remove(&index),
             _ => {}
         }
         if let Some(deadline_ms) = subscriber.get_deadline().map(|time_ms| time_ms.next_multiple_of(TICK_MS))
@@ -213,6 +226,7 @@ impl Worker {
     /// Closes the socket, which also ends its registration.
     fn remove_subscriber(&mut self, index: usize) {
         let entry = self.entries.remove(index);
+        self.followers.remove(&index);
         if let Some(time_ms) = entry.timer_ms {
             self.timers.remove(&(time_ms, index));
         }
