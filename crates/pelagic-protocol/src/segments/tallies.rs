@@ -22,7 +22,7 @@ use crate::timer::Timer;
 
 /// Only this many of the newest ended epochs can still get a report. The keys of older committees count for nothing.
 pub(crate) const REPORTED_EPOCH_COUNT: u64 = 4;
-/// A witness refuses a seal without a report for one epoch's duration, and at most for this long.
+/// A witness refuses a seal without a report for half an epoch, so that one precedes the next epoch's end, and at most for this long.
 const MAX_REPORT_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How often a leaver sends its tally. The first copy can be lost with the connection of a former member.
 const PUSH_COUNT: u32 = 2;
@@ -166,7 +166,7 @@ impl Tallies {
     /// Returns whether this validator still refuses a seal of `segment` without a report, which it has known since `start_time`.
     pub fn awaits_report(&self, context: &mut Context, segment: u64, start_time: Duration) -> bool {
         let state = find_ended_epoch(&self.schedule, segment).and_then(|epoch| self.epochs.get(&epoch));
-        let timeout = self.schedule.compute_epoch_duration().min(MAX_REPORT_TIMEOUT);
+        let timeout = (self.schedule.compute_epoch_duration() / 2).min(MAX_REPORT_TIMEOUT);
         state.is_some_and(|state| state.own_tally.is_some())
             && !context.poll_deadline(Timer::Control, start_time + timeout)
     }

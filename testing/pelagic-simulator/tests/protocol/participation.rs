@@ -181,6 +181,7 @@ fn late_tallies_still_make_a_report_and_lost_ones_delay_only_the_seal() {
     assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().scores, [100; 4]);
     record_traffic(&mut simulation, is_no_tally);
     assert_eq!(wait_for_report(&mut simulation, 0, 1), None);
+    assert!(simulation.get_final_height() < Some(3 * EPOCH_LENGTH), "the seal follows the next epoch's end");
     assert_eq!(simulation.get_counter("late_heights"), 0);
 }
 
