@@ -176,7 +176,8 @@ impl EndorsementFile {
         result
     }
 
-    fn parse_name(name: &str) -> Option<Self> {
+    /// Returns the file that has the blob `name`, if that is an endorsement file.
+    pub fn parse_name(name: &str) -> Option<Self> {
         let mut fields = name.strip_prefix(ENDORSEMENT_PREFIX)?.rsplitn(4, '-');
         Some(Self {
             copy: fields.next()?.parse().ok()?,

@@ -1,10 +1,10 @@
 //! The checker's copy of the control logs, rebuilt from what the nodes write to their disks.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pelagic_certificate::{Certificate, TrustAnchor};
+use pelagic_certificate::{Certificate, CertificateBody, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
 use pelagic_protocol::types::entry::{Entry, Open, ReceiverKey};
 use pelagic_protocol::types::identifiers::{ControlLogId, LogPosition};
@@ -36,6 +36,8 @@ pub(crate) struct ControlLog {
     activations: Vec<Activation>,
     /// The index of the newest activated sharing under which a height is final.
     final_activation_index: usize,
+    /// By recipient, index of a later activation, and height: the other nodes that have sent a partial receipt.
+    partial_receipts: BTreeMap<(usize, usize, u64), BTreeSet<usize>>,
     /// The Open entry of the running ceremony and its receivers.
     running: Option<(Open, Arc<Committee>)>,
     /// The rosters that have been submitted for each epoch.
@@ -50,6 +52,7 @@ impl ControlLog {
             committees: vec![genesis.committee.clone()],
             activations: Vec::new(),
             final_activation_index: 0,
+            partial_receipts: BTreeMap::new(),
             running: None,
             rosters: BTreeMap::new(),
             decisions: BTreeMap::new(),
@@ -131,6 +134,29 @@ impl ControlLog {
         assert_eq!(receivers, root, "P3: height {height} names a sharing of another committee");
         if receipt.is_some() {
             self.final_activation_index = self.final_activation_index.max(index);
+        }
+    }
+
+    /// Notes that node `sender` has sent `recipients` its partial receipt of `body`.
+    pub fn record_partial_receipt(&mut self, sender: usize, recipients: &[usize], body: &CertificateBody) {
+        let index = self.activations.iter().position(|activation| activation.root.0 == body.transcript_root);
+        if let Some(index) = index.filter(|index| *index > self.final_activation_index) {
+            for &recipient in recipients.iter().filter(|recipient| **recipient != sender) {
+                self.partial_receipts.entry((recipient, index, body.height)).or_default().insert(sender);
+            }
+        }
+    }
+
+    /// Supersedes the sharings before any whose receipt node `collector` can combine with its own partial one. It may use
+    /// that receipt before it has sent or stored it.
+    pub fn combine_receipts(&mut self, genesis: &Genesis, collector: usize) {
+        for (&(_, index, height), senders) in
+            self.partial_receipts.range((collector, 0, 0)..(collector + 1, 0, 0))
+        {
+            let committee = self.get_committee(genesis.schedule.compute_epoch(height));
+            if committee.is_some_and(|committee| senders.len() + 1 >= committee.get_quorum()) {
+                self.final_activation_index = self.final_activation_index.max(index);
+            }
         }
     }
 

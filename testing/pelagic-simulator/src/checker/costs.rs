@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pelagic_dkg::{Format, compute_encryption_size};
-use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
+use pelagic_protocol::types::endorsement_file::EndorsementFile;
 use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Request};
 use pelagic_protocol::{Effect, Event, Hash, JobQueue};
@@ -36,13 +36,14 @@ struct Account {
     distinct_size: usize,
     requested_drafts: BTreeSet<Hash>,
     job_count: usize,
-    stored_sharing_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Costs {
     max_roster_size: usize,
     accounts: BTreeMap<usize, Account>,
+    /// By node and ceremony, since a storage job can end after later entries.
+    stored_sharing_counts: BTreeMap<(usize, CeremonyId), usize>,
     /// The tier, which is 0 for an Open, and the announced drafts.
     drafts: BTreeMap<ProposalKey, (u32, BTreeSet<Hash>)>,
     /// The dealers that have announced a completion.
@@ -58,6 +59,7 @@ impl Costs {
 
     pub fn record_start(&mut self, index: usize) {
         self.accounts.remove(&index);
+        self.stored_sharing_counts.retain(|(owner, _), _| *owner != index);
     }
 
     pub fn check_effect(&mut self, cluster: Cluster<'_>, index: usize, effect: &Effect) {
@@ -78,10 +80,21 @@ impl Costs {
 
     /// Checks that node `index` may write the blob `name`. Further copies of an endorsement file are free.
     pub fn check_blob(&mut self, cluster: Cluster<'_>, index: usize, name: &str) {
-        if name.starts_with(ENDORSEMENT_PREFIX) && name.ends_with("-0") {
-            cluster.increment_counter("endorsed_sharings");
-            self.charge_account(cluster, index, |account| account.stored_sharing_count += 1);
+        let Some(EndorsementFile { ceremony, copy: 0, .. }) = EndorsementFile::parse_name(name) else {
+            return;
+        };
+        cluster.increment_counter("endorsed_sharings");
+        if cluster.nodes[index].is_faulty() {
+            return;
         }
+        // The draft that the member would build itself needs no tier.
+        let limit = self.count_admissible_drafts(cluster, ceremony) + 1;
+        let count = self.stored_sharing_counts.entry((index, ceremony)).or_default();
+        *count += 1;
+        assert!(
+            *count <= limit,
+            "R4: node {index} has {count} stored sharings of {ceremony}; the limit is {limit}"
+        );
     }
 
     pub fn check_message(
@@ -181,8 +194,6 @@ impl Costs {
         let max_copied_size = if is_reliable { item_size.max(account.distinct_size / 2) } else { usize::MAX };
         for (name, cost, limit) in [
             ("drafts", account.requested_drafts.len(), draft_count),
-            // The draft that the member would build itself needs no tier.
-            ("stored sharings", account.stored_sharing_count, draft_count + 1),
             ("bytes", account.downloaded_size, item_count * item_size),
             ("copied bytes", account.downloaded_size - account.distinct_size, max_copied_size),
             ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count),

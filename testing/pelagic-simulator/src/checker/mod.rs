@@ -212,6 +212,9 @@ impl Checker {
             }
         }
         self.secrets.check_activations(cluster, &self.log);
+        if changes.iter().any(Change::is_deletion) {
+            self.log.combine_receipts(cluster.genesis, index);
+        }
         if !cluster.nodes[index].is_faulty() {
             self.secrets.check_deletions(cluster, &self.log, index, &cluster.nodes[index].disk, &changes);
             if changes.iter().any(Change::affects_restart) {
@@ -269,8 +272,11 @@ impl Checker {
         self.manifests.check_message(cluster, &self.log, index, &message);
         let certificate = match &message {
             Message::Agreement(message) => match &**message {
-                AgreementMessage::Outcome { outcome: Outcome::Certificate(certificate), .. }
-                | AgreementMessage::Signature { subject: Subject::Receipt { certificate, .. }, .. } => {
+                AgreementMessage::Outcome { outcome: Outcome::Certificate(certificate), .. } => {
+                    Some(certificate)
+                }
+                AgreementMessage::Signature { subject: Subject::Receipt { certificate, .. }, .. } => {
+                    self.log.record_partial_receipt(index, recipients, &certificate.0.body);
                     Some(certificate)
                 }
                 _ => None,

@@ -61,7 +61,14 @@ impl Signatures {
         self.journals.entry(index).or_default();
     }
 
+    /// Replaces the journal of node `index` by the `records` of a backup. Its next start confirms them, even those of a
+    /// write that the original disk has lost.
     pub fn reset_journal(&mut self, index: usize, records: &[Record]) {
+        for record in records {
+            if let Record::Acknowledgement { ceremony, sub_share } = record {
+                self.acknowledgements.insert((index, *ceremony, sub_share.dealer));
+            }
+        }
         self.journals.entry(index).or_default().reset_records(index, records);
     }
 
