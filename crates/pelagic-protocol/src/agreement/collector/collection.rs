@@ -312,7 +312,7 @@ impl Hedge<'_> {
         let Self { collection, standing, .. } = *self;
         let has_proposer = collection.targets.get_proposer().is_some();
         let is_leader = collection.own_index == Some(collection.find_leader(standing));
-        if view == View(0) && self.has_exact_quorum(context, height) {
+        if self.has_exact_quorum(context, height) {
             return (Some(signatures.to_vec()), None);
         }
         let mut delay = if is_leader { Duration::ZERO } else { context.config.hedging_delay };
