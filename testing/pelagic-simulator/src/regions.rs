@@ -8,7 +8,7 @@ use pelagic_dishonest::Behavior;
 use crate::network::MAX_REGIONAL_JITTER;
 use crate::parameters::Parameters;
 use crate::percentiles::Percentiles;
-use crate::plan::{Placement, Plan};
+use crate::plan::{Placement, Plan, Role};
 use crate::simulation::Simulation;
 
 /// The faults start after this long, in which the collectors settle.
@@ -39,6 +39,8 @@ pub enum Scenario {
     Equivocation,
     /// The same, by the collectors of consecutive heights.
     CollectorEquivocation,
+    /// As in `equivocation`, but each acts alone and over the network, as in the testbed.
+    IndependentEquivocation,
     /// No member is faulty, and half of the rounds fork.
     Forks,
     /// Random members stop, and half of the rounds fork.
@@ -88,8 +90,10 @@ impl Scenario {
             _ => None,
         };
         let plan = behavior.map(|behavior| Plan::new(placement, behavior, fault_bound));
+        let role = Role::Dishonest(Behavior::LateEquivocatingCollector { delay_ms: 110 });
+        let faulty_roles = vec![role; if self == Self::IndependentEquivocation { fault_bound } else { 0 }];
         let crash_count = match self {
-            _ if plan.is_some() => 0,
+            _ if plan.is_some() || !faulty_roles.is_empty() => 0,
             Self::NoFaults | Self::Forks => 0,
             Self::LeaderCrash => 1,
             Self::FewerCrashes => fault_bound - 1,
@@ -105,6 +109,7 @@ impl Scenario {
             is_synchronous: true,
             regional_loss_probability: Some(0.0),
             plan,
+            faulty_roles,
             ..parameters
         });
         await_publication(&mut simulation, warm_up_count);

@@ -26,3 +26,4 @@ mod seeds;
 mod segments;
 mod short_rounds;
 mod support;
+mod trials;

@@ -150,7 +150,7 @@ impl Certifier {
                 if let Outcome::Certificate(WireCertificate(certificate)) = &outcome {
                     context.report_event(Event::Variant { height: certificate.body.height });
                 }
-                self.collector.include_all_members(context, position);
+                self.collector.record_variant(context, position);
                 self.positions.entry(position).or_default().variants.insert_variant(sender, outcome);
             }
             AgreementMessage::Signature { subject, signature, outcomes, sources, is_retry } => {

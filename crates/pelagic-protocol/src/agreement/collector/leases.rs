@@ -9,7 +9,7 @@ const MAX_LEASE_COUNT: usize = 12;
 /// The duration of a first lease. A collector that was only needed briefly leaves after that.
 pub(super) const MIN_LEASE_DURATION: Duration = Duration::from_secs(3);
 /// Each renewal doubles the duration up to this, which is for how long members send to a collector that has failed.
-const MAX_LEASE_DURATION: Duration = Duration::from_secs(24);
+pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(24);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Lease {
@@ -38,9 +38,15 @@ impl Lease {
 }
 
 impl Leases {
-    /// Adds or extends the lease of `peer`. A full table keeps its leases, so no announcement can displace an
-    /// established collector, except that a leader takes the last slot.
-    pub fn insert_lease(&mut self, now: Duration, peer: PeerId, duration: Duration, is_leader: bool) {
+    /// Adds or extends the lease of `peer`. A full table admits only a peer that `has_priority`, which replaces
+    /// the newest lease of one that has none.
+    pub fn insert_lease(
+        &mut self,
+        now: Duration,
+        peer: PeerId,
+        duration: Duration,
+        has_priority: impl Fn(&PeerId) -> bool,
+    ) {
         let lease = Lease {
             peer,
             started_at: now,
@@ -55,8 +61,12 @@ impl Leases {
                 delivered_at: known.delivered_at,
                 ..std::cmp::max_by_key(*known, lease, Lease::get_end)
             };
-        } else if is_leader || !self.is_full() {
-            self.0.truncate(MAX_LEASE_COUNT - 1);
+        } else if !self.is_full() {
+            self.0.push(lease);
+        } else if has_priority(&peer)
+            && let Some(index) = self.0.iter().rposition(|known| !has_priority(&known.peer))
+        {
+            self.0.remove(index);
             self.0.push(lease);
         }
     }
@@ -99,15 +109,17 @@ mod tests {
     }
 
     #[test]
-    fn full_table_admits_only_a_leader_and_no_lease_exceeds_the_limit() {
+    fn full_table_admits_only_peers_with_priority_and_no_lease_exceeds_the_limit() {
         let mut leases = Leases::default();
         for byte in 0..20 {
             let duration = if byte == 3 { MIN_LEASE_DURATION } else { Duration::from_secs(1000) };
-            leases.insert_lease(Duration::ZERO, PeerId([byte; 32]), duration, [15, 17].contains(&byte));
+            leases.insert_lease(Duration::ZERO, PeerId([byte; 32]), duration, |peer| {
+                [10, 15, 17].contains(&peer.0[0])
+            });
         }
-        assert_eq!(list_bytes(&leases), [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 17]);
+        assert_eq!(list_bytes(&leases), [0, 1, 2, 3, 4, 5, 6, 7, 8, 10, 15, 17]);
         leases.remove_expired(MAX_LEASE_DURATION);
-        assert_eq!(list_bytes(&leases), [0, 1, 2, 4, 5, 6, 7, 8, 9, 10, 17]);
+        assert_eq!(list_bytes(&leases), [0, 1, 2, 4, 5, 6, 7, 8, 10, 15, 17]);
         leases.remove_expired(MAX_LEASE_DURATION + Duration::from_millis(1));
         assert!(list_bytes(&leases).is_empty());
     }

@@ -18,6 +18,7 @@ mod sources;
 mod standing;
 mod targets;
 mod timeouts;
+mod trials;
 mod voters;
 
 use std::collections::BTreeMap;

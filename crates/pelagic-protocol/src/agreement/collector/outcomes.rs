@@ -8,13 +8,19 @@ use pelagic_types::report::Step;
 
 use super::Collector;
 use super::recipients::{Broadcast, Source, count_subscribers};
-use super::standing::find_round_trip;
+use super::standing::{find_round_trip, is_distant};
 use super::targets::Width;
+use crate::agreement::overload::is_overloaded;
 use crate::context::Context;
 
 /// Returns whether `peer` has stopped answering probes.
 fn is_absent(context: &Context, peer: &PeerId) -> bool {
     context.find_base_round_trip(peer).is_some() && !context.is_responsive(peer)
+}
+
+/// Returns whether `peer` is known to be in this region.
+fn is_nearby(context: &Context, peer: &PeerId) -> bool {
+    context.find_base_round_trip(peer).is_some() && !is_distant(context, peer)
 }
 
 impl Collector {
@@ -88,6 +94,14 @@ impl Collector {
             };
             let mut others = list_members(&|source| serves_others && *source == Source::Unknown);
             others.retain(|index| !is_absent(context, &committee.get_peer(*index)));
+            // A member keeps a slow source unless a faster one serves it unasked (C15).
+            let is_contested = self.standing.trials.is_contested(context, step);
+            let competes = is_standing
+                && (is_contested || self.standing.is_full(step))
+                && !context.is_lagging()
+                && !is_overloaded(context);
+            let mut unasked = list_members(&|source| competes && matches!(source, Source::Members(_)));
+            unasked.retain(|index| is_contested || is_nearby(context, &committee.get_peer(*index)));
             let width = if context.is_lagging() { Width::Narrow } else { Width::Normal };
             let recipients = [
                 if is_standing && sole_collector.is_none_or(|index| index == own_index) || is_for_all {
@@ -105,6 +119,7 @@ impl Collector {
                     Source::Everyone => is_for_all || is_standing,
                     Source::Unknown => false,
                 }),
+                unasked,
                 others,
             ];
             let peers =
@@ -117,10 +132,21 @@ impl Collector {
             }
         }
         collection.outcomes.broadcasts[step as usize] = Some(broadcast);
+        if matches!(position, Position::Height(_)) {
+            self.standing.poll_trial(context, step);
+        }
         // In a backlog, those who still need this validator ask again with their next signature.
         if context.is_lagging() {
             collection.outcomes.requesters.clear();
         }
+    }
+
+    /// Takes in that a collector has sent a variant at `position`.
+    pub fn record_variant(&mut self, context: &mut Context, position: Position) {
+        if matches!(position, Position::Height(_)) {
+            self.standing.trials.record_variant(context);
+        }
+        self.include_all_members(context, position);
     }
 
     /// As a collector of the next step, or of a public position, sends the newest outcome of `position` to every member (C4).

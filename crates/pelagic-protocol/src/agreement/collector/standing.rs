@@ -11,6 +11,7 @@ use pelagic_types::report::Step;
 use super::leadership::Leadership;
 use super::leases::{Leases, MIN_LEASE_DURATION};
 use super::recipients::{Source, count_subscribers};
+use super::trials::{Trials, is_preferred};
 use super::voters::VoterSelection;
 use crate::agreement::overload::is_overloaded;
 use crate::context::Context;
@@ -25,6 +26,7 @@ pub(super) struct StandingCollectors {
     /// By step.
     leases: [Leases; Step::COUNT],
     leadership: Leadership,
+    pub trials: Trials,
     voter_selection: VoterSelection,
     next_distance_at: Duration,
     /// By step, since when this validator's lease has not been needed.
@@ -70,12 +72,16 @@ impl StandingCollectors {
                 self.send_announcement(context, step, vec![sender]);
             }
         }
-        let is_leader = step == Step::Vote && self.leadership.get_leader() == Some(sender);
-        let duration = Duration::from_millis(lease_ms.into());
         match lease_ms {
             0 => self.leases[step as usize].remove_lease(&sender),
-            _ => self.leases[step as usize].insert_lease(context.now, sender, duration, is_leader),
+            _ => self.insert_lease(context, step, sender, Duration::from_millis(lease_ms.into())),
         }
+    }
+
+    fn insert_lease(&mut self, context: &Context, step: Step, peer: PeerId, duration: Duration) {
+        let leader = self.leadership.get_leader().filter(|_| step == Step::Vote);
+        let has_priority = |peer: &PeerId| leader == Some(*peer) || is_preferred(context, step, peer);
+        self.leases[step as usize].insert_lease(context.now, peer, duration, has_priority);
     }
 
     /// Records that `sender` has sent an outcome of `step`.
@@ -142,6 +148,16 @@ impl StandingCollectors {
         }
     }
 
+    /// Makes this validator a standing collector of `step` if the present ones are suspect, and a trial is due (C15).
+    pub fn poll_trial(&mut self, context: &mut Context, step: Step) {
+        if (self.is_full(step) || self.trials.is_contested(context, step))
+            && !self.contains_peer(step, &context.own_peer)
+            && self.trials.start_trial(context, step)
+        {
+            self.announce_lease(context, step, MIN_LEASE_DURATION);
+        }
+    }
+
     /// Makes this validator the leader, having combined the votes of `voters`.
     pub fn take_lead(&mut self, context: &mut Context, committee: &Committee, voters: &[u16]) {
         self.leadership.take_lead(context, measure_distance(context, committee, voters));
@@ -182,7 +198,7 @@ impl StandingCollectors {
     /// Returns whether this validator leads, or is the collector of `step` that most members near it rely on.
     fn is_needed(&self, context: &Context, step: Step, committee: &Committee, sources: &[Source]) -> bool {
         let is_leader = |peer: &PeerId| step == Step::Vote && self.leadership.get_leader() == Some(*peer);
-        if is_leader(&context.own_peer) {
+        if is_leader(&context.own_peer) || self.trials.is_running(context, step) {
             return true;
         }
         let find_count = |counts: &BTreeMap<u16, usize>, peer: &PeerId| {
@@ -255,9 +271,8 @@ impl StandingCollectors {
     }
 
     fn announce_lease(&mut self, context: &mut Context, step: Step, duration: Duration) {
-        let is_leader = step == Step::Vote && self.is_leader(context);
         self.redundant_since[step as usize] = None;
-        self.leases[step as usize].insert_lease(context.now, context.own_peer, duration, is_leader);
+        self.insert_lease(context, step, context.own_peer, duration);
         self.send_announcement(context, step, context.admitted_peers.to_vec());
     }
 

@@ -231,3 +231,27 @@ fn member_that_names_a_collector_after_its_outcome_gets_that_once() {
     });
     assert_eq!(recipient_counts, [0, 1, 0]);
 }
+
+#[test]
+fn preferred_member_enters_a_full_table_once_per_lease_period() {
+    let fixture = Fixture::new(22);
+    let observer = fixture.create_context(0);
+    let (preferred, others): (Vec<u16>, Vec<u16>) =
+        (0..22).partition(|index| trials::is_preferred(&observer, Step::Store, &fixture.get_peer(*index)));
+    let list_trial_times = |own_index: u16, lease_count: usize| {
+        let (mut context, mut standing) = (fixture.create_context(own_index), StandingCollectors::default());
+        let starts_trial = |second: &u64| {
+            context.now = Duration::from_secs(*second);
+            standing.remove_expired(context.now);
+            for index in &others[..lease_count] {
+                let announcement = Announcement { step: Step::Store, lease_ms: 20_000, lead: None };
+                standing.record_announcement(&mut context, fixture.get_peer(*index), announcement);
+            }
+            standing.poll_trial(&mut context, Step::Store);
+            !take_messages(&mut context).is_empty()
+        };
+        Vec::from_iter((0..50).filter(starts_trial))
+    };
+    assert_eq!(list_trial_times(preferred[0], 12), [0, 24, 48]);
+    assert!(list_trial_times(preferred[0], 11).is_empty() && list_trial_times(others[13], 12).is_empty());
+}
