@@ -313,3 +313,32 @@ fn each_region_combines_the_votes_of_an_exact_quorum_at_a_fork() {
     let tail = Percentiles::from_latencies(measurement.latencies.clone()).tail;
     assert!((440..500).contains(&tail.as_millis()), "{measurement}");
 }
+
+/// The joiners get no final certificate from the usual senders, and no answer to a poll.
+#[test]
+fn joiners_get_the_handoff_certificate_although_the_standing_collectors_withhold_it() {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 7,
+        epoch_length: 32,
+        churn_probability: 1.0,
+        is_synchronous: true,
+        ..Parameters::new_fault_free(0)
+    });
+    wait_for_height(&mut simulation, 28);
+    let members = simulation.list_members(simulation.get_committee(1).unwrap());
+    let joiner = *members.iter().find(|index| **index >= 7).expect("`churn_probability` is 1");
+    let traffic = record_traffic(&mut simulation, |_| true);
+    wait_for_height(&mut simulation, 30);
+    let collectors = BTreeSet::from_iter(traffic.take().into_iter().filter_map(|(envelope, message)| {
+        let is_outcome = matches!(get_agreement(&message), Some(AgreementMessage::Outcome { .. }));
+        (is_outcome && envelope.recipient == joiner).then_some(envelope.sender)
+    }));
+    assert!((1..=2).contains(&collectors.len()), "{collectors:?}");
+    simulation.set_message_filter(move |envelope| {
+        let is_status = matches!(Message::decode(&envelope.payload), Ok(Message::Status(_)));
+        envelope.recipient != joiner || !is_status && !collectors.contains(&envelope.sender)
+    });
+    wait_for_height(&mut simulation, 32);
+    let has_certificate = |simulation: &Simulation| simulation.nodes[joiner].read_certificate(32).is_some();
+    assert!(simulation.run_until(simulation.genesis.schedule.round_interval / 2, has_certificate));
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_types::identifiers::{PeerId, Position};
+use pelagic_types::identifiers::{Height, PeerId, Position};
 use pelagic_types::message::{AgreementMessage, Hint, Outcome};
 use pelagic_types::report::Step;
 
@@ -21,6 +21,12 @@ fn is_absent(context: &Context, peer: &PeerId) -> bool {
 /// Returns whether `peer` is known to be in this region.
 fn is_nearby(context: &Context, peer: &PeerId) -> bool {
     context.find_base_round_trip(peer).is_some() && !is_distant(context, peer)
+}
+
+/// Returns whether `position` is the last height of its epoch.
+fn is_handoff(context: &Context, position: Position) -> bool {
+    let schedule = context.genesis.schedule;
+    matches!(position, Position::Height(Height(height)) if height == schedule.compute_handoff_height(schedule.compute_epoch(height)))
 }
 
 impl Collector {
@@ -73,8 +79,13 @@ impl Collector {
             || collection.is_public && collection.is_relay(context, &self.standing, step);
         let mut broadcast = Broadcast::new(AgreementMessage::Outcome { outcome, hint });
         broadcast.is_public = is_for_all;
+        // A joiner cannot vote without this certificate, and has no timeout to replace dishonest standing collectors.
+        let serves_joiners = is_final
+            && (is_standing
+                || is_for_all
+                || is_handoff(context, position) && collection.is_target(&self.standing, step));
         if let Some(own_index) = collection.own_index
-            && (is_for_all || is_standing || collection.pool.count_senders() > 0)
+            && (is_for_all || is_standing || serves_joiners || collection.pool.count_senders() > 0)
         {
             let committee = &collection.committee;
             let sources = match position {
@@ -122,8 +133,7 @@ impl Collector {
                 unasked,
                 others,
             ];
-            let peers =
-                if is_final && (is_standing || is_for_all) { &context.admitted_peers[..] } else { &[] };
+            let peers = if serves_joiners { &context.admitted_peers[..] } else { &[] };
             let joiners =
                 Vec::from_iter(peers.iter().copied().filter(|peer| committee.find_index(peer).is_none()));
             broadcast.send_outcome(context, committee, recipients.into_iter().flatten(), joiners);
