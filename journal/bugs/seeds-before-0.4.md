@@ -1,6 +1,6 @@
 # Failing seeds before the release of 0.4
 
-These failed on 3c5ffbce, with the model's curve. Each but 3008598 passes on that commit with the fixes below. The seeds of overloads are in [their own file](full-link-restart.md).
+These failed on 3c5ffbce, with the model's curve. Each passes on that commit with the fixes below. The seeds of overloads are in [their own file](full-link-restart.md).
 
 | seed | report | trace | fix |
 | --- | --- | --- | --- |
@@ -8,6 +8,6 @@ These failed on 3c5ffbce, with the model's curve. Each but 3008598 passes on tha
 | 3101565 of `disk-losses` | S5: an acknowledgement was not durable | A backup held node 1's last write. The crash then lost that write, and the rollback restored it. The next start confirmed it, but the checker had dropped it. | The checker reads the acknowledgements of a restored journal, as it already read its votes. |
 | 3101688 of `disk-losses` | R4: two sharings stored after an entry without drafts | Two storage jobs for the ceremony of log 4 stalled for 1.3 s, and ended after log 5's entry. | The checker counts the files by their ceremony. |
 | 3013203, and 3206858 with `--resize` | No seal 120 s after the chain stopped | **The product.** Dishonest members withheld their tallies, and an epoch of 64 heights left some of 30 members without a sample. Those with a tally refused a seal without a report for the epoch's duration, which was 128 s. | They refuse for half an epoch, so a seal precedes the next epoch's end. With 6-hour epochs the limit stays an hour. `late_tallies_still_make_a_report…` fails without that. |
-| 3008598, 3012853, 3014102 | A division by zero | A dishonest member corrupted an empty answer for a chunk. | It forwards that answer. Seed 3008598 then lacked a seal after 120 s, because dishonest members served a seal and withheld its chunk. |
+| 3008598, 3012853, 3014102 | A division by zero | A dishonest member corrupted an empty answer for a chunk. | It forwards that answer. Seed 3008598 then lacked a seal after 120 s, which was **the product**: only the first peer that claimed a seal was asked, and dishonest ones claimed first. Each claim now gets a request. `false_claims_of_a_seal…` fails without that. |
 
 The first three have no directed test. The mutations of S5, S10 and R4 show that those checks still report real violations.

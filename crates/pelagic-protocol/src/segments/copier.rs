@@ -41,8 +41,9 @@ struct Search {
 #[derive(Default)]
 pub(super) struct Copier {
     searches: BTreeMap<u64, Search>,
-    /// By segment, the first peer that has claimed its seal. It is asked only for the first copy, since it may withhold chunks.
-    hints: BTreeMap<u64, Option<PeerId>>,
+    /// By segment, the peers that have claimed its seal, and whether each is still to be asked. A claim counts once, since its
+    /// peer may withhold the chunks.
+    claims: BTreeMap<u64, BTreeMap<PeerId, bool>>,
     selection: Selection,
     fast_sources: Vec<PeerId>,
     /// Absent while no segment is incomplete.
@@ -50,12 +51,12 @@ pub(super) struct Copier {
 }
 
 impl Copier {
-    pub fn record_hint(&mut self, segment: u64, peer: PeerId) {
-        self.hints.entry(segment).or_insert(Some(peer));
+    pub fn record_claim(&mut self, segment: u64, peer: PeerId) {
+        self.claims.entry(segment).or_default().entry(peer).or_insert(true);
     }
 
-    pub fn has_hint(&self, segment: u64) -> bool {
-        self.hints.contains_key(&segment)
+    pub fn has_claim(&self, segment: u64) -> bool {
+        self.claims.contains_key(&segment)
     }
 
     pub fn is_copying(&self, segment: u64) -> bool {
@@ -64,7 +65,7 @@ impl Copier {
 
     pub fn remove_segment(&mut self, segment: u64) {
         self.searches.remove(&segment);
-        self.hints.remove(&segment);
+        self.claims.remove(&segment);
     }
 
     pub fn iterate_transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
@@ -95,13 +96,8 @@ impl Copier {
             if let Some((seal, transfer)) = &mut search.copy {
                 transfer.hide_heights(ledger.iterate_missing_among(seal.get_heights()).cloned().collect());
             }
-            if !search.advance_copy(
-                context,
-                downloader,
-                segment,
-                self.hints.get(&segment).copied().flatten(),
-                &mut window,
-            ) && selected.contains(&segment)
+            if !search.advance_copy(context, downloader, segment, self.claims.get_mut(&segment), &mut window)
+                && selected.contains(&segment)
             {
                 self.selection.postpone_segment(segment);
             }
@@ -130,7 +126,7 @@ impl Copier {
         if let Some(search) = self.searches.get_mut(&segment).filter(|search| search.copy.is_none()) {
             let seal = Seal::verify_encoding(anchor, segment, payload)?;
             let transfer = Transfer::new(context.get_rng().generate_u64(), &seal, ChunkTrust::Seal, peer);
-            self.hints.entry(segment).and_modify(|hint| *hint = None);
+            self.claims.entry(segment).and_modify(|claims| _ = claims.insert(peer, false));
             search.copy = Some((seal, transfer));
         }
         Ok(())
@@ -164,13 +160,20 @@ impl Search {
         context: &mut Context,
         downloader: &mut Downloader,
         segment: u64,
-        hint: Option<PeerId>,
+        claims: Option<&mut BTreeMap<PeerId, bool>>,
         window: &mut DownloadWindow,
     ) -> bool {
         let Some((seal, transfer)) = &mut self.copy else {
-            let download = Download::new(context, Request::SegmentSeal(segment), Priority::Backfill, hint);
-            return downloader.require_item(download)
-                < Progress::Failed { attempt_count: MAX_SEAL_ATTEMPT_COUNT };
+            let download = Download::new(context, Request::SegmentSeal(segment), Priority::Backfill, None);
+            let mut has_open_claim = false;
+            for (&peer, is_open) in claims.into_iter().flatten().filter(|(_, is_open)| **is_open) {
+                let claimed = Download { holder: Some(peer), sponsor: Some(peer), ..download };
+                *is_open = downloader.require_item(claimed) == Progress::Pending;
+                has_open_claim |= *is_open;
+            }
+            return has_open_claim
+                || downloader.require_item(download)
+                    < Progress::Failed { attempt_count: MAX_SEAL_ATTEMPT_COUNT };
         };
         if transfer.find_proofs().is_some() && !std::mem::replace(&mut self.is_storing, true) {
             let seal = seal.clone();

@@ -124,7 +124,7 @@ impl Segments {
             let start_time = *self.start_times.entry(segment).or_insert(context.now);
             // Nobody can have sealed the newest segment before the first turn has ended.
             let delay = if segment + 1 == ended_count { turns.get_turn_duration() } else { Duration::ZERO };
-            if self.copier.has_hint(segment) || context.poll_deadline(Timer::Control, start_time + delay) {
+            if self.copier.has_claim(segment) || context.poll_deadline(Timer::Control, start_time + delay) {
                 sought.push(segment);
             }
             let has_rival =
@@ -171,7 +171,7 @@ impl Segments {
                 self.proposer.handle_signature(peer, segment, (digest, sharing), signature)
             }
             SegmentMessage::Sealed { segment } if self.start_times.contains_key(&segment) => {
-                self.copier.record_hint(segment, peer)
+                self.copier.record_claim(segment, peer)
             }
             SegmentMessage::Sealed { .. } => {}
             SegmentMessage::TallyRequest { epoch } => self.tallies.handle_request(context, peer, epoch),

@@ -86,6 +86,22 @@ fn forger_neither_blocks_a_seal_nor_gets_one_nor_spoils_a_copy() {
 }
 
 #[test]
+fn false_claims_of_a_seal_do_not_hide_the_true_one() {
+    let faulty_roles = vec![Role::Dishonest(Behavior::ForgedSegments); 5];
+    let mut simulation =
+        Simulation::new(Parameters { committee_size: 16, faulty_roles, ..Parameters::new_fault_free(1) });
+    let correct = Vec::from_iter((0..16).filter(|index| simulation.nodes[*index].role == Role::Correct));
+    stop_chain_at(&mut simulation, HANDOFF_HEIGHT);
+    wait_until(&mut simulation, |simulation| {
+        correct.iter().any(|index| get_status(simulation, *index).unsealed_segment_count == 0)
+    });
+    simulation.advance_time(Duration::from_secs(3));
+    for index in correct {
+        assert_eq!(get_status(&simulation, index).unsealed_segment_count, 0, "node {index}");
+    }
+}
+
+#[test]
 fn unsealed_epochs_delay_no_height_and_are_sealed_by_a_later_quorum() {
     let mut simulation = create_simulation(Role::Correct);
     record_traffic(&mut simulation, |message| !matches!(message, Message::Segment(_)));
