@@ -87,3 +87,15 @@ fn scrub_reports_a_corrupt_seal_and_one_that_has_lost_its_variants() {
         assert_eq!(history.get_ranges(), [1..=100]);
     }
 }
+
+#[test]
+fn copy_finds_the_variants_between_gaps() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::new(1, 4).with_epoch_length(40));
+    let (history, sealed) =
+        (History::open(&directory, &chain.anchor).unwrap(), chain.build_unsigned_range(1..=40));
+    history.insert(&[2, 4, 5, 20, 40].map(|height| chain.sign_variant(height))).unwrap();
+    let seal = chain.seal_certificates(&sealed);
+    adopt_seal(&history, &seal, &sealed);
+    let chunk = seal.iterate_chunks().next().unwrap();
+    assert!(chunk.read_bytes(&history).unwrap() == Some(encode_certificates(&sealed)));
+}

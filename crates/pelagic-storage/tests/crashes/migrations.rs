@@ -160,3 +160,9 @@ fn directories_of_0_2_survive_a_crash_or_failure_at_any_write() {
 fn directories_of_0_3_survive_a_crash_or_failure_at_any_write() {
     explore_release("-0.3.0", 1);
 }
+
+#[test]
+fn directories_of_versions_5_and_6_survive_a_crash_or_failure_at_any_write() {
+    explore_release("-3b399a55", 1);
+    explore_release("-27a766a0", 1);
+}
