@@ -54,11 +54,52 @@ per process, because a later loss elsewhere is that member's to wait for. With a
 
 `docs/performance.md` has the table. On the idle EPYC, a relay's copy went from 3,300–3,600 to 581,000–628,000 heights/s per core. Hashing once bounds it at about
 3 million. A copy hashes twice, for the chunk and for `digests-v1.bin`, which is 26% of its time; the rest is decoding, encoding again, and the kernel. A chunk hash over the
-records' digests would save one of the two, and was not built. A validator reaches 232,000, since it also decrypts and runs a control pass per chunk. At its
-5 MB/s that is 8% of a core, so it was left. That limit was left too: a validator may have only 100 Mbit/s. Ten years of 100 ms rounds therefore take 54 hours from peers, and need an import.
+records' digests would save one of the two, and was not built. A validator is slower, since it also decrypts and runs control passes per chunk. At its
+5 MB/s that is 6 to 8% of a core. Ten years of 100 ms rounds therefore take 54 hours from peers, and need an import.
 
 `long/archive-turnover` replaced all 7 members, with 2 lying ones, 408 variants and three power losses, and lost no height. An earlier run failed in the checker:
 a power loss hit a joiner before its first write, and its empty directory counted as unreadable.
+
+## The copy's remaining distance
+
+These runs used three cores of a busy Xeon with IFMA, with the data in memory. One binary varied by 15%, so each attempt was also judged by the share of
+SHA-256 in a `perf` profile: its work is constant, so a gain raises its share. Rates are heights per core-second, in three alternating pairs.
+
+| Share of the samples, % | A validator at 5.9 MB/s | An import | An import of epochs of 667 heights |
+| --- | --- | --- | --- |
+| SHA-256 | 20 | 34 | 24 |
+| The seals' pairings | 0 | 1 | 22 |
+| The kernel | 20 | 23 | 22 |
+| Decrypting | 5 | | |
+| Answering the benchmark's status requests | 5 | | |
+| The rest: decoding, encoding, allocation, and a validator's control passes. No function exceeds 5 | 50 | 42 | 32 |
+
+| Attempt | Before | After | Verdict |
+| --- | --- | --- | --- |
+| [One buffer for a chunk's records, and no read per missing height](sealed-segments-one-buffer.patch): an import | 610,000; 594,000; 634,000 | 686,000; 655,000; 765,000 | The unchanged audit rose more in these pairs. SHA-256's share went from 34.6 to 36.1%, so the gain is 4%. Rejected |
+| The same: a validator | 303,000; 285,000; 275,000 | 281,000; 287,000; 272,000 | No gain |
+| With that, [one pairing check for the seals that have arrived](sealed-segments-batched-seals.patch): an import of 3,000 epochs of 667 heights | 413,000; 424,000; 437,000 | 480,000; 440,000; 432,000 | Pairings fell only from 23 to 18%, probably because few seals wait at once. Larger batches would make good sources wait for a slow one. Rejected |
+
+**A validator's figure includes its idle work.** It reached 290,000 at 12,000 heights/s, and 373,000 at 35,000. Those two points give 1.4% of a core that does not depend on the copy,
+and 437,000 for the copy itself. So at 5 MB/s, the target would need a copy that is cheaper than an import, which decrypts nothing.
+
+**Short epochs** cost one pairing and one durable file each. With 667 heights the pairing alone takes a quarter of the target's time. At the default 43,200, it takes 0.4%.
+
+## A higher rate from peers
+
+Ten years of 100 ms rounds need 13.4 MB/s, or 107 Mbit/s, to end within 20 hours. No rule achieves that on the required link of 100 Mbit/s. The question was whether
+a faster link could be used, with the congestion controller protecting a slower one. [The attempt](sealed-segments-higher-rate.patch) triples every paced rate.
+`pelagic-bench joining --epochs 60 --round-interval-ms 10` ran once per row, with `tc tbf` on loopback and a `ping` every 20 ms, which crosses that queue twice.
+
+| Link | Rate | Heights/s | Ping, p50 / p99 / maximum in ms |
+| --- | --- | --- | --- |
+| 100 Mbit/s | as planned | 12,000 | 0.02 / 16 / 41 |
+| 100 Mbit/s | tripled | 33,600 | 6.8 / 79 / 101 |
+| unlimited | tripled | 35,300 | 0.02 / 0.04 / 0.07 |
+
+A fast link has the capacity. But on the required one, the controller left 95% of the rate, with five times the queue, and a joiner votes while it copies.
+The chain was paused, so finality itself was not timed. Rejected. A limit derived from the fastest chunk's delivery would use only capacity that a link has shown, but a token
+bucket's burst looks the same. It was not built. `history_sources` and an import already use a fast link, where the operator knows of one.
 
 ## What grows per epoch
 
