@@ -241,6 +241,14 @@ impl Drop for ChildGuard {
     }
 }
 
+/// Returns the resident bytes of the files that `process` maps. They are mostly code, whose size depends on the build profile.
+fn read_mapped_size(process: &Child) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.id())).unwrap();
+    let fields =
+        status.lines().filter_map(|line| line.strip_prefix("RssFile:").or(line.strip_prefix("RssShmem:")));
+    fields.map(|field| field.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10).sum()
+}
+
 #[test]
 fn stays_under_a_memory_cap_during_floods() {
     if let Some(path) = std::env::var_os(CHILD_CONFIG_VARIABLE) {
@@ -291,7 +299,8 @@ fn stays_under_a_memory_cap_during_floods() {
         connection.stream.write_all(&[*last_byte]).unwrap();
     }
     wait_until(|| fetch_received_size() == sent_size);
-    assert!(member.fetch_metric("pelagic_peak_resident_memory_bytes") < 64 << 20);
+    let peak_size = member.fetch_metric("pelagic_peak_resident_memory_bytes") - read_mapped_size(&child.0);
+    assert!(peak_size < 50 << 20, "the peak without mapped files is {peak_size} bytes");
 
     kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
     assert!(child.0.wait().unwrap().success(), "SIGTERM is a clean exit");
