@@ -6,7 +6,9 @@ Each was written before its cluster started.
 
 1. **Where do a height, a genesis and a handoff spend their time at full size, on 27a766a0?** No cluster has run that code, and one machine can run neither 1,000 members nor 400
    at 100 ms. Two deployments of 24 hosts of 8 cores, traced: 1,000 at 200 ms and 400 at 100 ms, each with a third paused through a handoff.
-2. **How much of that is the starved hosts, and do the first changes end the handoffs?** The same runs on the 24 least starved of 30 or 33 hosts, after a bare protocol on the same hosts.
+2. **How much of that is the starved hosts, and do the first changes end the handoffs?** The run of 1,000 on the 24 least starved of 33 hosts, after a bare protocol on the same hosts.
+3. **What are the figures of 0.4.0, and do its promises hold when a third of the hosts lose power, or a region is cut off?** Five deployments of 24 or 27 hosts and one of 6, at once, each returned when its runs end.
+4. **Does every fault scenario pass with 400 validators on real disks?** Seven deployments of 3 or 8 hosts in one site, since no idle machine of 32 cores was available.
 
 ## Method
 
@@ -63,3 +65,15 @@ last signatures, and 79% of those of the slowest 1%. At 400, three hosts with 43
 - At 400, members of the host with up to 67% steal were braked to 100 kB/s, and four of them never endorsed. The other 263 had waited for them since second 97.
 - During a ceremony, a final height costs the main thread 1.4 to 1.8 ms instead of 0.5 at 1,000, and 0.8 instead of 0.3 at 400.
 - From its Open on, a genesis mostly waits.
+
+## 2. With a first change to the pacing, on selected hosts
+
+8cf2ec3a, with a brake that sheds uploads first. One traced run of 1,000, on each region's 8 of 11 hosts that had lost the least time in a probe of 6 s.
+A bare protocol in C, with three steps, two syncs and no cryptography, took 348 / 360 / 361 on them just before.
+
+The latency was 483 / 1,558 / 2,399, and the genesis took 56 s. The handoff had `q` complete dealings at second 214, and half and 90% of the endorsements at 496 and 505.
+It **carried over** with 663 of 667. The missing four, and the last 14, were on one host, which then lost 27 to 35% of its time. From second 320 no member was braked and the hosts were 45% idle,
+yet completions moved at 0.5 MB/s.
+
+Wrong guess: a probe would exclude the starved hosts. It removed those that were starved then, but three hosts that had lost about 1% or less in it later lost 35 to 56% for a minute or two.
+Windows without such a host took 432 / 514, at the full rate of the downloads.
