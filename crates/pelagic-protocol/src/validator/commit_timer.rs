@@ -39,7 +39,7 @@ impl CommitTimer {
         if let Some(submitted_at) = self.submitted_at.replace(now) {
             self.block_interval = now.saturating_sub(submitted_at);
         }
-        self.flush_deadline = self.flush_deadline.map(|deadline| deadline.min(now + self.get_flush_delay()));
+        self.flush_deadline = self.flush_deadline.map(|deadline| deadline.min(now + self.get_flush_delay(1)));
     }
 
     /// Returns whether the last block has followed its predecessor much faster than rounds do.
@@ -48,8 +48,13 @@ impl CommitTimer {
     }
 
     /// Returns whether the deferred records must be written now.
-    pub fn poll_flush(&mut self, now: Duration, has_deferred_records: bool) -> bool {
-        let deadline = self.flush_deadline.unwrap_or(now + self.get_flush_delay());
+    pub fn poll_flush(
+        &mut self,
+        now: Duration,
+        has_deferred_records: bool,
+        open_position_count: usize,
+    ) -> bool {
+        let deadline = self.flush_deadline.unwrap_or(now + self.get_flush_delay(open_position_count));
         self.flush_deadline = has_deferred_records.then_some(deadline);
         self.flush_deadline.take_if(|deadline| *deadline <= now).is_some()
     }
@@ -77,8 +82,13 @@ impl CommitTimer {
         self.flush_deadline.into_iter().chain(self.reservation.map(|(_, deadline)| deadline)).min()
     }
 
-    fn get_flush_delay(&self) -> Duration {
-        MAX_FLUSH_DELAY.min(self.block_interval / FLUSH_DIVISOR)
+    /// Overlapping heights write in every round. If that is short, the records can share their writes, unless the chain node
+    /// is catching up.
+    fn get_flush_delay(&self, open_position_count: usize) -> Duration {
+        let shared_delay = self.round_interval - self.round_interval / FLUSH_DIVISOR;
+        let can_share = open_position_count > 1 && shared_delay <= self.block_interval.min(MAX_FLUSH_DELAY);
+        let min_delay = if can_share { shared_delay } else { Duration::ZERO };
+        MAX_FLUSH_DELAY.min(min_delay.max(self.block_interval / FLUSH_DIVISOR))
     }
 }
 
@@ -98,6 +108,19 @@ mod tests {
     }
 
     #[test]
+    fn overlapping_heights_defer_records_longer_unless_blocks_are_faster_than_rounds() {
+        for (interval_ms, open_position_count, expected_ms) in
+            [(100, 1, 25), (100, 2, 75), (60, 2, 15), (400, 2, 100)]
+        {
+            let (mut timer, now) =
+                (CommitTimer::new(Duration::from_millis(100)), Duration::from_millis(interval_ms));
+            [Duration::ZERO, now].into_iter().for_each(|time| timer.record_submission(time));
+            assert!(!timer.poll_flush(now, true, open_position_count));
+            assert_eq!(timer.get_deadline(), Some(now + Duration::from_millis(expected_ms)));
+        }
+    }
+
+    #[test]
     fn deadlines_follow_the_block_interval_and_end_with_their_cause() {
         for (interval_ms, expected_flush_ms, expected_release_ms) in
             [(0, 0, 300), (200, 50, 600), (12_000, 200, 36_000)]
@@ -107,15 +130,16 @@ mod tests {
             [Duration::ZERO, now].into_iter().for_each(|time| timer.record_submission(time));
             let add_delay = |delay_ms: &u64| now + Duration::from_millis(*delay_ms);
             assert_eq!(
-                (0..).find(|delay_ms| timer.poll_flush(add_delay(delay_ms), true)),
+                (0..).find(|delay_ms| timer.poll_flush(add_delay(delay_ms), true, 1)),
                 Some(expected_flush_ms)
             );
             let release_ms = (0..).find(|delay_ms| timer.poll_release(add_delay(delay_ms), Some(Height(1))));
             assert_eq!(release_ms, Some(expected_release_ms));
-            timer.poll_flush(now, true);
+            timer.poll_flush(now, true, 1);
             timer.poll_release(now, Some(Height(2)));
             assert!(
-                !timer.poll_flush(Duration::MAX / 2, false) && !timer.poll_release(Duration::MAX / 2, None)
+                !timer.poll_flush(Duration::MAX / 2, false, 1)
+                    && !timer.poll_release(Duration::MAX / 2, None)
             );
             assert_eq!(timer.get_deadline(), None);
         }
