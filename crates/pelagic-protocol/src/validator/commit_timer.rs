@@ -18,6 +18,8 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_millis(25);
 const MAX_PIPELINE_BLOCKING_TIME: Duration = Duration::from_millis(3);
 /// A height's three writes may block for half of the time between two blocks.
 const BLOCKING_DIVISOR: u32 = 6;
+/// For an eighth of it if heights overlap, since the shortest rounds leave the thread little idle time.
+const PIPELINE_BLOCKING_DIVISOR: u32 = 24;
 
 pub(super) struct CommitTimer {
     round_interval: Duration,
@@ -71,11 +73,11 @@ impl CommitTimer {
     /// Returns how long a write may block the state machine. A collection does not need the own signature, and a single
     /// position needs nothing but the write.
     pub fn compute_max_blocking_time(&self, is_collecting: bool, open_position_count: usize) -> Duration {
-        (self.block_interval / BLOCKING_DIVISOR).min(match (is_collecting, open_position_count) {
+        match (is_collecting, open_position_count) {
             (true, _) => Duration::ZERO,
-            (false, 0 | 1) => MAX_BLOCKING_TIME,
-            (false, _) => MAX_PIPELINE_BLOCKING_TIME,
-        })
+            (false, 0 | 1) => MAX_BLOCKING_TIME.min(self.block_interval / BLOCKING_DIVISOR),
+            (false, _) => MAX_PIPELINE_BLOCKING_TIME.min(self.block_interval / PIPELINE_BLOCKING_DIVISOR),
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -98,9 +100,13 @@ mod tests {
 
     #[test]
     fn writes_block_only_while_nothing_else_is_due() {
-        for (interval_ms, is_collecting, open_position_count, expected_ms) in
-            [(500, false, 1, 25), (60, false, 1, 10), (500, false, 2, 3), (6, false, 2, 1), (500, true, 1, 0)]
-        {
+        for (interval_ms, is_collecting, open_position_count, expected_ms) in [
+            (500, false, 1, 25),
+            (60, false, 1, 10),
+            (500, false, 2, 3),
+            (24, false, 2, 1),
+            (500, true, 1, 0),
+        ] {
             let timer = CommitTimer::new(Duration::from_millis(interval_ms));
             let blocking_time = timer.compute_max_blocking_time(is_collecting, open_position_count);
             assert_eq!(blocking_time, Duration::from_millis(expected_ms), "interval_ms {interval_ms}");
