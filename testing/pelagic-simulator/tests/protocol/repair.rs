@@ -177,3 +177,17 @@ fn collectors_that_falsely_wait_and_serve_only_the_ranked_ones_cause_a_bounded_d
         assert!(latency <= LATENCY_LIMIT, "seed {seed}: {latency:?}");
     }
 }
+
+#[test]
+fn each_step_has_its_own_collector_on_one_site() {
+    let parameters = Parameters {
+        committee_size: 7,
+        regional_loss_probability: None,
+        max_latency: Duration::from_millis(1),
+        max_block_jitter: Duration::ZERO,
+        ..create_parameters(0)
+    };
+    let collectors = list_collectors(&mut start_chain(parameters));
+    let indices = BTreeSet::from_iter(collectors.iter().map(|(index, _)| *index));
+    assert_eq!((collectors.len(), indices.len()), (3, 3), "{collectors:?}");
+}

@@ -35,6 +35,8 @@ pub struct Script {
     pub history_ranges: Vec<RangeInclusive<u64>>,
     /// Whether received messages are dropped instead of recorded.
     pub discards_messages: bool,
+    /// Whether the machine emits a harmless effect whenever it has no other, so that the driver never waits.
+    pub is_busy: bool,
     members: Vec<(PeerId, String)>,
     is_running: bool,
     must_crash: bool,
@@ -57,7 +59,7 @@ impl StateMachine for ScriptedMachine {
             std::panic::resume_unwind(Box::new(()));
         }
         (script.is_running, script.now) = (true, now);
-        script.effects.pop_front()
+        script.effects.pop_front().or(script.is_busy.then_some(Effect::CaughtUp))
     }
 
     fn get_deadline(&self) -> Duration {
