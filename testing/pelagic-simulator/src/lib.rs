@@ -4,6 +4,7 @@
 
 mod adversary;
 mod attacks;
+pub mod busy_handoff;
 mod chain;
 mod checker;
 mod cluster;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use pelagic_simulator::busy_handoff::BusyHandoff;
 use pelagic_simulator::explorer::{CONFIGURATIONS, explore_states};
 use pelagic_simulator::overload::Overload;
 use pelagic_simulator::short_rounds::Condition;
@@ -58,6 +59,8 @@ struct Arguments {
 enum Command {
     /// Searches every state of the agreement rules for two conflicting certificates.
     Explore,
+    /// Prints the course of a handoff with a third paused, on hosts that drop packets, in virtual time.
+    Handoff(BusyHandoff),
     /// Prints the latency and the cost of a height under each kind of fault, in virtual time.
     Latency(LatencyArguments),
     /// Prints what happens when links or processors are overloaded, in virtual time.
@@ -267,6 +270,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     match &arguments.command {
         None => return search_seeds(&arguments),
+        Some(Command::Handoff(handoff)) => println!("{}", handoff.measure_handoff()),
         Some(Command::Latency(arguments)) => print_latencies(arguments),
         Some(Command::Overload(arguments)) => print_overloads(arguments),
         Some(Command::Throughput(arguments)) => print_throughputs(arguments),

@@ -36,7 +36,7 @@ pub(super) struct CongestionController {
     was_congested_by_ceremony: bool,
     /// A ceremony's rate before the first of the current decreases.
     congesting_rate: Option<f64>,
-    /// Up to this rate, a ceremony gets the usual increase.
+    /// Up to this rate, a ceremony gets the usual increase. It follows the slow one, so only a confirmed queue undoes that.
     held_rate: f64,
     /// The slow start: the downloads of a handoff or refresh stay below this, which rises only while they use it.
     tested_rate: f64,
@@ -67,16 +67,21 @@ impl CongestionController {
         self.demand = demand;
     }
 
-    /// Records that the cause of the current decreases is a real queue. The ceremony then stays below its rate.
-    pub fn confirm_queue(&mut self) {
+    /// Records that the cause of the current decreases is a real queue. The ceremony then stays below its rate, or
+    /// else at `min_rate`.
+    pub fn confirm_queue(&mut self, min_rate: f64) {
         if let Some(rate) = self.congesting_rate {
-            self.held_rate = MIN_HELD_RATE.max(rate * HELD_FRACTION);
+            self.held_rate = MIN_HELD_RATE.max(min_rate).max(rate * HELD_FRACTION);
         }
     }
 
     pub fn limit_rate(&self, planned_rate: f64) -> f64 {
         let rate = planned_rate.max(self.min_rate).min(self.rate_limit);
         if self.demand == Demand::Ceremony { rate.min(self.tested_rate) } else { rate }
+    }
+
+    pub fn is_braking(&self, planned_rate: f64) -> bool {
+        self.rate_limit < planned_rate
     }
 
     pub fn is_at_minimum(&self) -> bool {
@@ -107,7 +112,8 @@ impl CongestionController {
         {
             self.rate_limit * SLOW_INCREASE
         } else if self.demand == Demand::Ceremony {
-            (self.rate_limit * INCREASE).min(self.held_rate.max(self.rate_limit * SLOW_INCREASE))
+            self.held_rate = self.held_rate.max(self.rate_limit * SLOW_INCREASE);
+            (self.rate_limit * INCREASE).min(self.held_rate)
         } else {
             self.rate_limit * INCREASE
         };
@@ -151,12 +157,25 @@ mod tests {
             controller.set_demand(Demand::Ceremony);
             (0..2).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 4.0));
             if is_confirmed {
-                controller.confirm_queue();
+                controller.confirm_queue(0.0);
             }
             (2..20).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 0.0));
             controller.limit_rate(1e6) as u32 / 100_000
         });
         assert_eq!(rates, [10, 7]);
+    }
+
+    #[test]
+    fn unconfirmed_decrease_does_not_undo_the_slow_increase() {
+        let mut controller = CongestionController::new(2e3);
+        controller.set_demand(Demand::Ceremony);
+        controller.record_delay(Duration::ZERO, 2e5, 4.0);
+        controller.confirm_queue(0.0);
+        // Finality lags for a moment every 10 s.
+        for step in 1..400 {
+            controller.record_delay(UPDATE_INTERVAL * step, 1e6, if step % 20 == 0 { 4.0 } else { 0.0 });
+        }
+        assert_eq!(controller.limit_rate(1e6), 1e6);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod aggregation;
 mod backlogs;
+mod busy_handoffs;
 mod carry_overs;
 mod ceremonies;
 mod deadlocks;
