@@ -9,5 +9,6 @@ These failed on 3c5ffbce, with the model's curve. Each passes on that commit wit
 | 3101688 of `disk-losses` | R4: two sharings stored after an entry without drafts | Two storage jobs for the ceremony of log 4 stalled for 1.3 s, and ended after log 5's entry. | The checker counts the files by their ceremony. |
 | 3013203, and 3206858 with `--resize` | No seal 120 s after the chain stopped | **The product.** Dishonest members withheld their tallies, and an epoch of 64 heights left some of 30 members without a sample. Those with a tally refused a seal without a report for the epoch's duration, which was 128 s. | They refuse for half an epoch, so a seal precedes the next epoch's end. With 6-hour epochs the limit stays an hour. `late_tallies_still_make_a_report…` fails without that. |
 | 3008598, 3012853, 3014102 | A division by zero | A dishonest member corrupted an empty answer for a chunk. | It forwards that answer. Seed 3008598 then lacked a seal after 120 s, which was **the product**: only the first peer that claimed a seal was asked, and dishonest ones claimed first. Each claim now gets a request. `false_claims_of_a_seal…` fails without that. |
+| 3109322 of `disk-losses`, on 6a9505b6 | S5: an endorsement without its entry | **The product.** The blob of an endorsed Open became corrupt during a stall, and its endorser repeated the endorsement 50 s later. The scrub followed only decided entries, so in a long stall every copy of a locked Open could have decayed. | The scrub also covers the undecided entries that the member has endorsed or voted for. `endorser_replaces_a_corrupt_open…` fails without that. |
 
 The first three have no directed test. The mutations of S5, S10 and R4 show that those checks still report real violations.

@@ -3,7 +3,7 @@
 mod freshness;
 mod manifests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -123,6 +123,8 @@ pub struct Signer {
     certificates: DurableCertificates,
     reservations: Reservations,
     acknowledged: BTreeMap<(CeremonyId, u16), EncryptedSubShare>,
+    /// The entries that this process has endorsed at the last position at which it has endorsed one.
+    endorsed: BTreeSet<(LogPosition, Hash)>,
     /// The highest position for which this validator is known to have registered a key that it lacks.
     lost_registration: Option<LogPosition>,
     /// What the inventory claims (S15).
@@ -158,6 +160,7 @@ impl Signer {
             instances: BTreeMap::new(),
             checkpoint: Checkpoint::default(),
             acknowledged: BTreeMap::new(),
+            endorsed: BTreeSet::new(),
             lost_registration: None,
             is_ready: false,
             lacks_blocks: false,
@@ -736,6 +739,8 @@ impl Signer {
                 let record = self.open_instance(instance).build_record(instance);
                 self.wal.append_record(&record);
             }
+            self.endorsed.retain(|(other, _)| *other == position);
+            self.endorsed.insert((position, entry));
             let message = hasher.hash_statement(&Statement::Endorsement { position, entry });
             let signature = Bytes(sign_message(&self.identity.vote_key, &message).to_uncompressed());
             self.wal.withhold_message(
@@ -744,6 +749,13 @@ impl Signer {
             );
         }
         is_allowed
+    }
+
+    /// Returns the entries at `position` that this process has endorsed, or that this validator has voted for.
+    pub fn list_signed_entries(&self, position: LogPosition) -> Vec<Hash> {
+        let endorsed = self.endorsed.iter().filter(|(other, _)| *other == position).map(|(_, entry)| *entry);
+        let votes = self.iterate_rules(Position::Entry(position)).flat_map(|rules| rules.iterate_votes());
+        endorsed.chain(votes.map(|value| value.hash)).collect()
     }
 
     /// Returns this validator's ticket for `claim`. A ticket commits to nothing.

@@ -145,7 +145,7 @@ impl CatchUp {
         self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
         let claimant = self.claim.as_ref().map(|claim| claim.claimant);
         self.genesis_seal.fetch_seal(context, downloader, ledger, head.log, claimant);
-        self.scrubber.advance_scrub(context, log, objects, downloader);
+        self.scrubber.advance_scrub(context, log, signer, objects, downloader);
         log.activate_skipped_refreshes(context, objects);
         if let Some(certificate) = ledger.find_epoch_certificate()
             && let certified_log = ControlLogId::from_epoch(certificate.body.epoch)

@@ -5,11 +5,12 @@ use std::time::Duration;
 use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
 use pelagic_protocol::types::identifiers::ControlLogId;
 use pelagic_protocol::types::log_file::LogFile;
+use pelagic_protocol::types::message::Message;
 use pelagic_protocol::{EpochReport, read_epoch_report};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
-    DISHONEST, TIMEOUT, create_simulation, get_first_position, mark_dishonest, stop_chain_at,
+    DISHONEST, TIMEOUT, create_simulation, get_first_position, has_commit, mark_dishonest, stop_chain_at,
     wait_for_progress,
 };
 
@@ -65,6 +66,38 @@ fn corrupt_both_copies(decision_count: usize, prefix: &str, restarts_holder: boo
 fn running_members_replace_a_corrupt_open_and_log() {
     corrupt_both_copies(1, "entry-", false);
     corrupt_both_copies(2, "log-1", false);
+}
+
+#[test]
+fn endorser_replaces_a_corrupt_open_that_is_still_undecided() {
+    for restarts_holder in [false, true] {
+        let mut simulation = create_simulation(EPOCH_LENGTH);
+        let earlier_entries = list_blobs(&simulation, 1, "entry-");
+        simulation.set_message_filter(|envelope| {
+            !has_commit(&Message::decode(&envelope.payload).unwrap(), get_first_position(0))
+        });
+        simulation.parameters.max_backlog = 1;
+        assert!(
+            simulation
+                .run_until(TIMEOUT, |simulation| list_blobs(simulation, 1, "entry-") != earlier_entries)
+        );
+        simulation.parameters.max_backlog = 0;
+        simulation.advance_time(Duration::from_secs(3));
+        let name = list_blobs(&simulation, 1, "entry-")
+            .into_iter()
+            .find(|name| !earlier_entries.contains(name))
+            .unwrap();
+        simulation.corrupt_blob(1, &name);
+        if restarts_holder {
+            simulation.crash_node(1);
+            simulation.start_node(1);
+        }
+        simulation.advance_time(FAULT_INTERVAL);
+        let store = simulation.nodes[1].get_store();
+        let file = LogFile::read_from(store, get_first_position(0).log).unwrap();
+        assert!(file.is_none_or(|file| file.decisions.is_empty()));
+        assert!(store.read_blob(&name).is_ok(), "restarts_holder is {restarts_holder}");
+    }
 }
 
 #[test]

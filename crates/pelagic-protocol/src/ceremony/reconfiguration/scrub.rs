@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use pelagic_safety::Signer;
 use pelagic_types::bytes::Hash;
+use pelagic_types::endorsement_file::EndorsementFile;
 use pelagic_types::entry::Entry;
 use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::{ControlLogId, LogPosition};
@@ -26,8 +28,8 @@ const PAST_LOG_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct Damage {
     live_objects: BTreeSet<ObjectId>,
-    /// No current member may have followed their epochs, so each is requested only until the next pass.
-    past_objects: BTreeSet<ObjectId>,
+    /// Those of ended epochs and undecided entries. No current member may hold them, so each is requested only until the next pass.
+    background_objects: BTreeSet<ObjectId>,
     past_logs: Vec<LogRepair>,
     /// The lowest past log of the next pass.
     next_log: ControlLogId,
@@ -61,6 +63,7 @@ impl Scrubber {
         &mut self,
         context: &mut Context,
         log: &ControlLog,
+        signer: &Signer,
         objects: &mut Objects,
         downloader: &mut Downloader,
     ) {
@@ -68,13 +71,14 @@ impl Scrubber {
             (self.is_job_running, self.next_pass_at) = (true, context.now + SCRUB_INTERVAL);
             let (live_files, genesis) = (log.list_files(), context.genesis.clone());
             let next_log = self.damage.as_ref().map(|damage| damage.next_log).unwrap_or_default();
+            let undecided_entries = signer.list_signed_entries(log.get_head());
             context.spawn_job(JobQueue::Storage, move |store| {
-                find_damage(store, &genesis, &live_files, next_log)
+                find_damage(store, &genesis, &live_files, &undecided_entries, next_log)
             });
         }
         let Some(damage) = &mut self.damage else { return };
         damage.live_objects.retain(|id| objects.request_by_id(context, *id, None).is_none());
-        damage.past_objects.retain(|id| objects.request_in_background(context, *id).is_none());
+        damage.background_objects.retain(|id| objects.request_in_background(context, *id).is_none());
         damage.past_logs.retain_mut(|repair| repair.poll_repair(context, objects, downloader).is_none());
     }
 
@@ -86,7 +90,7 @@ impl Scrubber {
         objects: &Objects,
         damage: Damage,
     ) {
-        for id in damage.live_objects.union(&damage.past_objects) {
+        for id in damage.live_objects.union(&damage.background_objects) {
             objects.restore_object(context, *id, log.iterate_committees());
         }
         (self.damage, self.is_job_running) = (Some(damage), false);
@@ -103,6 +107,7 @@ fn find_damage(
     store: &dyn Store,
     genesis: &Genesis,
     live_files: &[(ControlLogId, LogFile)],
+    undecided_entries: &[Hash],
     next_log: ControlLogId,
 ) -> io::Result<Damage> {
     let (mut damage, mut search) = (Damage::default(), ObjectSearch::default());
@@ -111,10 +116,20 @@ fn find_damage(
         file.write_to(store, *log)?;
         damage.live_objects.extend(list_damaged_objects(store, list_named_objects(file), &mut search)?);
     }
+    for id in undecided_entries.iter().copied().map(ObjectId::Entry) {
+        // An Activate stays in its endorsement files, which the sweep of the bundles repairs.
+        if EndorsementFile::find_object(store, &id)?.is_none() {
+            damage.background_objects.extend(list_damaged_objects(store, vec![id], &mut search)?);
+        }
+    }
     let mut past_logs = (next_log.0..oldest_live_log.0).map(ControlLogId);
     for log in past_logs.by_ref().take(PAST_LOG_COUNT) {
         if let Some(file) = LogFile::read_from(store, log)? {
-            damage.past_objects.extend(list_damaged_objects(store, list_named_objects(&file), &mut search)?);
+            damage.background_objects.extend(list_damaged_objects(
+                store,
+                list_named_objects(&file),
+                &mut search,
+            )?);
             // The seal of the genesis log has a blob of its own.
             if log != ControlLogId::GENESIS
                 && tolerate_error(lacks_seal(store, &file), io::ErrorKind::NotFound)? == Some(true)
@@ -128,7 +143,7 @@ fn find_damage(
         }
     }
     while let Some(source) = search.refresh_sources.pop() {
-        damage.past_objects.extend(list_damaged_objects(store, vec![source], &mut search)?);
+        damage.background_objects.extend(list_damaged_objects(store, vec![source], &mut search)?);
     }
     damage.next_log = past_logs.next().unwrap_or_default();
     Ok(damage)
