@@ -21,6 +21,7 @@ mod timeouts;
 mod trials;
 mod voters;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,7 +38,7 @@ use proxy::Proxy;
 use recipients::Subscriptions;
 use repair::Repair;
 use sources::Sources;
-use standing::{StandingCollectors, find_round_trip};
+use standing::{StandingCollectors, find_round_trip, is_distant, is_nearby};
 use targets::Width;
 
 use crate::context::Context;
@@ -296,8 +297,16 @@ impl Collector {
             return Vec::new();
         }
         let mut others = Vec::from_iter(self.standing.iterate_indices(step, committee));
+        // The nearest one may have failed and still hold its lease. Its successor has then announced later.
+        let lacks_near_source = deliverer.is_none_or(|peer| is_distant(context, &peer));
         others.sort_by_key(|index| {
-            find_round_trip(context, &committee.get_peer(*index)).unwrap_or(Duration::MAX)
+            let peer = committee.get_peer(*index);
+            let announced_at = self.standing.find_announcement_time(step, &peer);
+            (
+                peer != context.own_peer,
+                Reverse(announced_at.filter(|_| lacks_near_source && is_nearby(context, &peer))),
+                find_round_trip(context, &peer).unwrap_or(Duration::MAX),
+            )
         });
         // The others may have seen this validator's lease end, and a slow step may be a queue at one source.
         let is_own = others.first().is_some_and(|index| committee.get_peer(*index) == context.own_peer);

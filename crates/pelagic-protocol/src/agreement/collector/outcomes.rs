@@ -8,7 +8,7 @@ use pelagic_types::report::Step;
 
 use super::Collector;
 use super::recipients::{Broadcast, Source, count_subscribers};
-use super::standing::{find_round_trip, is_distant};
+use super::standing::{find_round_trip, is_nearby};
 use super::targets::Width;
 use crate::agreement::overload::is_overloaded;
 use crate::context::Context;
@@ -16,11 +16,6 @@ use crate::context::Context;
 /// Returns whether `peer` has stopped answering probes.
 fn is_absent(context: &Context, peer: &PeerId) -> bool {
     context.find_base_round_trip(peer).is_some() && !context.is_responsive(peer)
-}
-
-/// Returns whether `peer` is known to be in this region.
-fn is_nearby(context: &Context, peer: &PeerId) -> bool {
-    context.find_base_round_trip(peer).is_some() && !is_distant(context, peer)
 }
 
 /// Returns whether `position` is the last height of its epoch.

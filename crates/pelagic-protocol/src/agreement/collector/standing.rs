@@ -48,6 +48,11 @@ pub(super) fn is_distant(context: &Context, peer: &PeerId) -> bool {
     find_round_trip(context, peer).is_some_and(|round_trip| round_trip > context.config.max_round_trip / 10)
 }
 
+/// Returns whether `peer` is known to be in this region.
+pub(super) fn is_nearby(context: &Context, peer: &PeerId) -> bool {
+    context.find_base_round_trip(peer).is_some() && !is_distant(context, peer)
+}
+
 /// Returns the mean of the round trips to the nearest `0.9 q` of `voters` and to the nearest 90% of the present members.
 /// The steps wait for a quorum, and the final certificate then travels to everyone.
 fn measure_distance(context: &Context, committee: &Committee, voters: &[u16]) -> u16 {
@@ -116,6 +121,11 @@ impl StandingCollectors {
 
     pub fn contains_peer(&self, step: Step, peer: &PeerId) -> bool {
         self.leases[step as usize].find_lease(peer).is_some()
+    }
+
+    /// Returns when `peer` last announced its lease of `step`.
+    pub fn find_announcement_time(&self, step: Step, peer: &PeerId) -> Option<Duration> {
+        Some(self.leases[step as usize].find_lease(peer)?.announced_at)
     }
 
     /// Returns whether `peer` has collected `step` for longer than any timeout, so that it replaces no failed collector.
