@@ -20,6 +20,8 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Concurrent collectors](design/concurrent-collectors.md)
 - [Standing collectors](design/standing-collectors.md)
 - [Repair by the collector, and budgets for fallbacks](design/collector-repair.md)
+- [Dishonest standing collectors](design/dishonest-collectors.md)
+- [The tail with exactly a quorum](design/exact-quorum-tail.md)
 - [Views that cannot finish](design/deadlocked-views.md)
 - [When a failed primary is demoted](design/failover-timers.md)
 - [A primary that announces false deadlocks](design/false-deadlocks.md)

@@ -85,8 +85,8 @@ against 431 / 647 with 190 to 270, on other hosts. A paused leader cost at most 
 
 - With loss, a member sends 27 packets per height: two copies of ten signatures, and its share of the outcomes. Second copies are half of that. Without them, 41% of a
   collector's steps at 400 members and 0.2% loss would need a repair.
-- A coalition that claims the lead and equivocates still costs about 150 ms at the median. On a cluster it held the median at 700 to 750 ms for its first 45 s, and at 420 afterward. The cause of
-  that first phase is unknown.
+- A coalition that claims the lead and equivocates still costs about 150 ms at the median. On a cluster it held the median at 700 to 750 ms for its first 45 s, and at 420 afterward. [dishonest-collectors.md](dishonest-collectors.md) has the
+  cause and the fix.
 - Members send to a dead collector until its lease ends, for up to 24 s.
 - Overload seed 1733 has 16 members on one site, four per link of under 1 Mbit/s. About 3% of its heights exceed 2 s, at the start of each ceremony, where witnesses become collectors and
   the signatures grow 2.5 times. Two changes were tried on it, over about 950 heights. Without the early requests, 30 were late. With a witness that waits at least C12's delay while its neighbor

@@ -80,3 +80,33 @@ Of 102,363 heights in 3,000 seeds of the `latency` attack, 3 exceeded 2 s.
 - If the chain extends the losing block until it sees a certificate, a decision after 1 s orphans two rounds. With `f + 1`
   holders of the sibling, up to 29% of the rounds then waited more than 2 s for a successor, while that strategy's final
   blocks all took under 1.6 s. P6 counts the final blocks.
+
+## Unattacked forks with exactly a quorum
+
+On a cluster, `forks` had a p99 of 820 ms. A trace showed that only the leader combined the votes of view 1, so that step crossed regions twice. An exact quorum has one bitmap in any view, so every standing collector now combines it.
+
+`pelagic-simulator latency crashes-and-forks`, p99 in ms by seed. Four steps take 440. The last two columns have 100 members on 6 hosts of 10,000 packets per second, with `--steal-percent 20 --max-stall-ms 40 --loss-percent 0.8`.
+
+| rule | 49 members | on those hosts | packets per height there |
+| --- | --- | --- | --- |
+| The leader alone | 526; 529 | 742; 694; 709 | 108–132 |
+| **Every standing collector** | 479; 486 | 626; 629; 615 | 88–118 |
+| That, and second copies of a wide position's signatures only to four targets | | 617; 658; 684 | 86–117 |
+| That, and none of a later view's outcomes ([patch](fork-views-copies.patch)) | | 606; 617; 611 | 72–77 |
+
+With 400 members on 24 hosts, the last row gave 624 against 627, so it is not in the product. Keeping a fork narrow until a timeout was not built: it adds that timeout to attacked forks, which are near 2 s already.
+
+## Attempts to shorten a forced election
+
+`print_fork_latencies` with late locks, 10 members, 110 ms one way, the first fork alone and 40 seeds. Cells are the maximum in ms, and the late seeds. The [patch](fork-views-election.patch) has all variants.
+
+| rule | correct proposers | failing ones | equivocating ones |
+| --- | --- | --- | --- |
+| **The product** | 1,570; 0 | 1,718; 0 | 2,448; 2 |
+| A later view lasts `2.5 D` instead of `3.5 D` | 1,570; 0 | 1,738; 0 | 2,218; 2 |
+| A member that cannot follow the proposer times out at once | 1,570; 0 | 1,718; 0 | 2,448; 2 |
+| No optimistic view | 1,140; 0 | 2,062; 2 | 2,828; 2 |
+| That, with `2.5 D` | 1,140; 0 | 2,052; 2 | 2,598; 2 |
+
+None is in the product. A view needs `1.5 D` for its election and about `D` for its votes, so `2.5 D` leaves a correct one no margin, and still misses. An early timeout does nothing, since the quorum needs the members that did follow.
+Even if one lost view fitted, two are lost in a ninth of the elections. Without the optimistic view, dishonest proposers cost more; that was not traced.

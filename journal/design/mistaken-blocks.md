@@ -45,3 +45,11 @@ chain nodes have consented to it.
 The explorer passes 1.5 million states with two parents, two rounds and void blocks. If S14 allows a second version in view 1, it
 finds conflicting certificates for both kinds of mistake. Each block of those two configurations gets votes in only one or two
 views: with all views, the search did not end in 40 s.
+
+## An attempt to pipeline view 2
+
+From view 2, S4 signs one height per round trip, so 16 corrected blocks take over 5 s. All signers of a certificate sign the same view. So a child in a view above 1 could rely on a parent that is locked in exactly that view
+([patch](mistaken-blocks-same-view.patch)). The 16 blocks then took 2,032 ms, which still misses P6.
+
+It is not in the product, because it is unsafe beside the present rule. That lets a child in view 2 rely on a lock of view 0, and locks of views 0 and 2 must not add up to one certificate. Partial signatures from before an upgrade
+would count, so it needs a guard for every such journal. The explorer, with two more configurations, reported no conflict in 18 minutes, but did not finish.
