@@ -48,6 +48,31 @@ about 92% of the bare loop. What is left is io_uring, which gave a prototype 8% 
 tokio and allocation. Resumption saves only the signature, so 7,000 per second (143 µs) is below the kernel's and X25519's share on this machine.
 It would need tickets without a key exchange, which rustls does not offer. Tickets are not shared between processes: with P-256 that would save 13%.
 
+## A second profile
+
+It used three cores of a busy 2.1 GHz Xeon with IFMA. The *mix* is that of the 10 million clients: `pelagic-bench tree --synthetic --tls --relay-threads 1 --round-interval-ms 100`
+with 16,000 subscribers, of which 99% take one height per second, on a relay with two upstreams. The limit on open files allowed no more per process.
+
+| Share of the relay's samples, % | The mix | Every height | Resumed handshakes, with their closing |
+| --- | --- | --- | --- |
+| The kernel | 68 | 83 | 31 |
+| of which loopback's input: the client's TCP, and its acknowledgement | about 31 | | 8 |
+| The broadcast thread's user time | 18 | 13 | 4 |
+| Verifying each height per upstream, and storing it | 9 | 4 | 3 |
+| The request and accept threads' user time | 5 | | 63, of which X25519 takes 23 and SHA-256 about 10 |
+
+Each attempt has one run, and is judged by the broadcast thread's user time over its kernel time.
+
+| Attempt | Before | After | Verdict |
+| --- | --- | --- | --- |
+| [The write key inside the subscriber, expanded per record](tls-inline-keys.patch), without an allocated record. Every height | 0.159 | 0.159 | It removes three dependent cache misses, and the expansion costs as much. Memory fell from 1.4 to 0.7 KiB, which already met its target. Rejected, since responses with a hot key would pay too |
+| With that, a set of the subscribers that follow the head. The mix | 0.274 | 0.238 | Each height had scanned all subscribers, ahead of those that wait for it. Kept, without the first. It is 2% of the relay's time, below the rate's noise: 84,400 and 83,700 deliveries per core-second |
+
+Not built: verifying a height once for all upstreams (at most 4% here, and less on a larger relay), and a timer wheel (under 3%).
+
+**Added latency.** In the mix, two tiers added 8 ms at p50 and 18 ms at p99, with the history in memory. So the 135 ms of the million-client run is not the relay's own work. Its machines shared 8 cores and a disk
+between ten relays and their clients, and lost up to 20% of their time. Which of those caused it was not traced.
+
 ## Offsets of newest-only subscribers
 
 Random offsets visit sockets and keys in random order, and the profile was all cache misses: 52,000 to 55,000 deliveries/s, against 90,000 for a broadcast in order.
