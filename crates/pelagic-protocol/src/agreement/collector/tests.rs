@@ -255,3 +255,21 @@ fn preferred_member_enters_a_full_table_once_per_lease_period() {
     assert_eq!(list_trial_times(preferred[0], 12), [0, 24, 48]);
     assert!(list_trial_times(preferred[0], 11).is_empty() && list_trial_times(others[13], 12).is_empty());
 }
+
+/// The member of rank 3 has stopped, and that of rank 4 has replaced it.
+#[test]
+fn member_without_a_nearby_source_names_the_collector_that_announced_last() {
+    for (deliverer, expected) in [(None, &[4][..]), (Some(5), &[5, 4]), (Some(3), &[3])] {
+        let mut harness = Harness::new(6);
+        for (rank, round_trip_ms) in [(3, 1), (4, 2), (5, 80)] {
+            harness.context.now += Duration::from_millis(100);
+            harness.add_collector(rank, Step::Sign, round_trip_ms, None);
+        }
+        if let Some(rank) = deliverer {
+            let peer = harness.fixture.get_peer(harness.find_member(rank));
+            harness.collector.record_first_copy(&harness.context, POSITION, Step::Sign, peer);
+        }
+        let expected = Vec::from_iter(expected.iter().map(|rank| harness.find_member(*rank)));
+        assert_eq!(harness.collector.list_sources(&harness.context, POSITION, Step::Sign), expected);
+    }
+}
