@@ -192,6 +192,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the identity life cycle](reviews/identity-life-cycle.md)
 - [Identities, readiness and the upgrade on real processes](reviews/identities-on-processes.md)
 - [Tests of the participation report, sentries and the erasure watermark](reviews/participation-and-sentries.md)
+- [Release check of 0.4.0](reviews/release-check-0.4.md): fuzzers, packages, input files and switches
 - [The reproductions of bugs 1 to 126 on 0.4](reviews/reproductions-on-0.4.md)
 - [Review of the message gateway](reviews/message-gateway.md)
 - [Review of agreement and durability, before 0.3](reviews/safety-review-agreement.md)
