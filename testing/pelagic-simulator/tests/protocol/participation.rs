@@ -225,3 +225,18 @@ fn backlogs_lower_no_score() {
     }
     assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().scores, [100; 10]);
 }
+
+/// Expected to fail: "An absence during a stall" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the absence is hidden")]
+fn members_that_stop_the_chain_hide_no_absence() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 200, ..create_parameters(4) });
+    wait_for_height(&mut simulation, 20);
+    simulation.crash_node(2);
+    simulation.set_message_filter(|envelope| envelope.sender != 3);
+    simulation.advance_time(simulation.genesis.schedule.round_interval * 60);
+    simulation.start_node(2);
+    simulation.set_message_filter(|_| true);
+    let score = wait_for_report(&mut simulation, 0, 0).unwrap().scores[2];
+    assert!(score <= 80, "the absence is hidden: the score is {score}");
+}
