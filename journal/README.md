@@ -44,6 +44,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Budgets for drafts, and the handoff's serial path](design/ceremony-budgets.md)
 - [Keeping ceremonies out of certification's way](design/ceremony-interference.md)
 - [Pacing a handoff behind finality](design/ceremony-pacing.md)
+- [The slowest host of a handoff](design/slowest-host.md)
 - [Ceremony state, storage and recovery](design/ceremony-state.md)
 - [Complete dealings, and their cost](design/complete-dealings.md)
 - [Dealing format and verification](design/dealing-verification.md)

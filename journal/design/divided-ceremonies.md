@@ -20,7 +20,7 @@ derive and keep the bundles. On 24 hosts, a handoff of 400 with a lead of 70 s r
 bundle matters only while `q` shares can still exist. If `f + 1` receivers have lost their disks, the key is lost with or without it. So `f + 1` holders that stay suffice, and one more covers a corrupt file.
 The holders follow from the Open's hash, so against members that were corrupted earlier, about two thirds of them are correct.
 
-**What is lost.** With `f` dishonest holders that answer probes, a returning member must find one of two correct ones among all peers, which can take minutes. An archive without `retain_transcripts` has only its parts.
+**What is lost.** With `f` dishonest holders that answer probes, a returning member must find one of two correct ones among all peers, [by a wider search](#damage-and-rare-holders). An archive without `retain_transcripts` has only its parts.
 
 ## The digests
 
@@ -57,3 +57,32 @@ So the target of 170 MB is met only as a mean over all processes. The handoff of
 In the simulated run, the draft added about 3 s. No endorser can build it any more, so all download it, at first from one proposer.
 
 **Not measured.** `oversized-chunks` with 400 members on one machine of 32 cores without IFMA did not end within 290 s, neither before nor after this change. Both runs kept about 25 cores busy.
+
+## Damage and rare holders
+
+**A damaged blob stopped the node.** The job now returns the hashes of all damaged completions, which become missing and are downloaded again. The first version found the damage while it wrote
+the endorsement file, once per part, and R4's check of stored sharings failed. That truncated file could also have replaced the intact one of an earlier process. So all blobs are read once more before the write.
+
+**P7 and P8, by reading.** A quorum's endorsers include `f + 2` holders of each part that stay, and each has stored it before it signed.
+
+| case | holders left |
+| --- | --- |
+| `f` dishonest or without their disks, and one corrupt file | one; R6 then restores the second copy |
+| any `q` correct members reachable | two |
+| a holder without its endorsement file | it restores every part before it is ready (R5, S15) |
+| `f` faulty holders, and the same bundle corrupt at both others within one scrub | **none** |
+
+So the promises hold as stated, with one corrupt file, as in the smallest undivided committees. The margin beyond that is smaller: 400 undivided members have 94 correct holders. The last row needs
+faults that are chosen after the Open. Members that were dishonest before it are about half of the holders at most. P8 does not depend on holders, since a proposer downloads every part in the end.
+
+**Finding two holders was too slow,** and needed no liar: pausing 133 holders of one part suffices. Each two refusals of a bundle now add a source. Eight bundles with two holders each among 400 members, in the downloader's unit test:
+
+| | three sources per attempt | now |
+| --- | --- | --- |
+| the others refuse | 260 s | 7.9 s |
+| 133 of them answer only probes | not run | 30 s |
+
+Asking only the members that do not skip the part was not built. It needs the old committee, and does not help against `f` liars among them.
+
+**The target of 170 MB is out of this format's reach.** With 667 present, the dealings have 34.7 MB. Each of 266 MB of completions needs 335 holders among the 600 that stay, which is 148 MB each.
+Only leavers or joiners as holders would lower that: the first leave, and the second do not endorse.
