@@ -8,7 +8,7 @@ With exactly `q` members, every dealer awaits the last acknowledgement, and the 
 | --- | --- |
 | 400 at 100 ms, a lead of 150 s, 27a766a0 | 90% had endorsed at second 97, and 263 of 267 at the deadline of 141. One host lost 66% of its time. Its median queueing delay was 37 to 115 ms, against a target of 25, so its members downloaded at about 0.2 MB/s or less, and uploaded more than that. |
 | 1,000 at 200 ms, 600 s, 27a766a0 | A backlog during the dealings left a low held rate. Above it, each short lag halved the limit, which then rose by only 2% per second. |
-| The same with the first four changes below | Half had endorsed at second 496 of 563, and 663 of 667 in the end. The plan aimed at 0.7 of the *remaining* time, which recedes toward the deadline. |
+| The same with the changes below, except the catch-up and the delay from before the ceremony | Half had endorsed at second 496 of 563, and 663 of 667 in the end. The plan aimed at 0.7 of the *remaining* time, which recedes toward the deadline. |
 
 ## Packets
 
