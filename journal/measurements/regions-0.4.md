@@ -262,3 +262,57 @@ The failed geneses of 0.3.0 used the time that the third runs needed. The bare p
 At 100 ms the windows before the handoff had a p99 of 470 to 570, and the peak again came 7 s after the Open, in the dealings. A lead of 70 s is too short for these tunnels with 133 absent.
 
 **Not measured:** `ordinary-network`, 100 Mbit/s per host, `oversized-chunks`, and the handoff of 1,000 without the brake that slowed it in run 10.
+
+## 12. The published figures of 0.4.0-pre
+
+[Later runs](where-the-time-goes.md) replaced these tables.
+
+### On 24 hosts of 8 cores
+
+These are shared virtual machines with AVX-512 IFMA, in three regions. Of 30 or 33, the 24 that had lost the least time to other guests ran the validators. The slowest still lost 19 to 41% of a run,
+and its user-space tunnel drops packets above about 20,000 per second. With a third paused, every step waits for that host. So a bare protocol of three steps and two syncs, without cryptography,
+takes 364 / 398 on such hosts, where the floor is 330 / 330. With all present the floor is 120 / 190.
+
+| Scenario | Each run's latency | 0.3.0, alternating | Target |
+| --- | --- | --- | --- |
+| `all-present`: 400 at 500 ms | 167 / 276 / 340 | | 210 / 280 |
+| `third-paused`: 400 at 500 ms | **408 / 516** / 598; 384 / **440** / 488 | no genesis in 170 s; 473 / 673 / 763 | 390 / 430 |
+| 400 at 100 ms, a third paused through a handoff with a lead of 170 s† | 369 / **599** / 892 | | 400 / 500 |
+| `short-rounds-handoff`: the same with a lead of 70 s | **426 / 978** / 1,763, **and it carries over**; 390 / **626** / 897, stopped after 110 of 150 s | no genesis in 235 s | 400 / 500 |
+| `thousand-validators`: 1,000 at 200 ms, a third paused, a lead of 600 s† | **475 / 2,508 / 4,689; violates P6, and carries over** | | 430 / 550 |
+| `leader-power-loss` with 400 members at 100 ms | 227 / 470 / 582 | | maximum 800 |
+| `dishonest`, with a lead of 40 s | 540 / **1,587** / 1,870 | | p99 650 |
+| `forks`, with a lead of 40 s | 532 / **1,762 / 2,076; violates P6, and carries over** | | p99 800 |
+
+† Traced, on a build whose lead may exceed half an epoch, which shortens the run. A 6-hour epoch has a lead of 30 minutes.
+
+No height was missed. Each maximum above 1 s in the table fell in a handoff's dealings. `ordinary-network`, hosts limited to 100 Mbit/s and `oversized-chunks` have not been measured on several hosts.
+
+| Mean [critical path](../../docs/testbed.md#critical-paths) of the rows marked †, ms | Network | Syncs | Arithmetic | Queueing |
+| --- | --- | --- | --- | --- |
+| 400 at 100 ms | 317 | 18 | 4 | 41 |
+| 1,000 at 200 ms | 299 | 58 | 9 | 210 |
+
+### On one machine
+
+49 members run in emulated regions, on an EPYC without IFMA: on 8 cores at 100 ms rounds, and on 4 at 500 ms. Three runs alternated with 0.3.0, all five scenarios at once on one disk.
+The second and third rows saturated their cores, which delayed the emulator too. All precede the budgets for retries.
+
+| Scenario | Floor | Latency | 0.3.0 | Target |
+| --- | --- | --- | --- | --- |
+| `small-committee`: 100 ms, a third paused | 330 / 330 | 361–364 / 371–383 / 377–402 | 479–520 / 1,015–1,164 / 1,196–1,394 | 380 / 430 |
+| `leader-power-loss`: 100 ms | | **maximum 841–4,791; violates P6 in two runs** | maximum 961–1,521 | maximum 800 |
+| `long-outage`: 100 ms, 40% down for 60 s | | **214–256 of 640 heights remain after 18 s** | 375–403 remain | none after 10 s |
+| `eight-sites`: 500 ms | 76 / 142 | 170–231 / **236–295** / 247–407 | 209–267 / 289–360 / 335–401 | p99 200 |
+| `eight-sites-third-paused`: 500 ms | 330 / 386 | 372–384 / **487–542** / 562–640 | 423–440 / 530–614 / 633–668 | p99 493 |
+
+### Ceremonies
+
+These are runs on those 24 hosts. A handoff spreads its traffic over its lead, so a longer lead makes it slower and lighter.
+
+| | 400 members | Target | 1,000 members | Target |
+| --- | --- | --- | --- | --- |
+| Genesis | 16 to 21 s in ten runs; 0.3.0 finished one of three, in 78 s | 30 s | 54, 58 and 75 s | 180 s |
+| A handoff with a third absent | 101 s of a lead of 170 s | | **unfinished after 545 s** | a handoff |
+| Its cost per validator | 28 MB received, 2.7 core-s | | | 170 MB |
+| Memory: without a handoff; peak | 29 to 33; 88 MiB | | 36; 216 MiB | 48; 256 MiB |

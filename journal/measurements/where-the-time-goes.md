@@ -77,3 +77,54 @@ yet completions moved at 0.5 MB/s.
 
 Wrong guess: a probe would exclude the starved hosts. It removed those that were starved then, but three hosts that had lost about 1% or less in it later lost 35 to 56% for a minute or two.
 Windows without such a host took 432 / 514, at the full rate of the downloads.
+
+## 3. On the release's code
+
+ed72e56e, on each region's 8 of 9 hosts that had lost the least time; the power cut, `oversized-chunks` and the run at 100 Mbit/s had no spare hosts. [Performance](../../docs/performance.md#regions) has all runs.
+These are the two traced ones. The limits are those of run 1.
+
+| | 1,000 at 200 ms | Limit | 400 at 100 ms | Limit |
+| --- | --- | --- | --- | --- |
+| A height | 513 / 5,125 / 7,256 | 347 | 430 / 907 / 1,355 | 338 |
+| The bare protocol on the same hosts, for 10 s | 366 / 408 / 436 | | 354 / 395 / 405 | |
+| The genesis | 69 s | 12 s | 17 s | 4 s |
+| The handoff, from the start of its lead | 511 s | 86 s | 92 s | 7 s |
+
+| Mean critical path, ms | Total | Network | Computing | Disk | Waiting: for the block; in transit; in validators; for delivery |
+| --- | --- | --- | --- | --- | --- |
+| 1,000, the middle 10% | 514 | 300 | 7 | 42 | 24; 113; 20; 9 |
+| 1,000, the slowest 1% | 5,757 | 331 | 91 | 448 | 42; 1,730; 3,094; 21 |
+| 400, the middle 10% | 430 | 315 | 5 | 32 | 12; 57; 4; 5 |
+| 400, the slowest 1% | 1,022 | 172 | 24 | 363 | 29; 345; 55; 35 |
+
+| Step | 1,000: half / 90% / last, s | Computing / sending / disk / run queue, % | 400: half / 90% / last, s | The same shares | The rest waits for |
+| --- | --- | --- | --- | --- | --- |
+| Genesis: has the Open | 35.4 / 35.6 / 39.7 | 3.1 / 1.9 / 0.1 / 31 | 5.2 / 5.3 / 5.8 | 6.0 / 4.8 / 0.3 / 19 | connections and registrations |
+| has acknowledged | 54.3 / 59.1 / 60.5 | 1.9 / 1.1 / 0 / 6 | 10.9 / 11.6 / 11.9 | 2.1 / 1.5 / 0 / 2 | the dealers' contributions |
+| has `q` complete dealings | 65.3 / 66.0 / 66.9 | 1.7 / 0.7 / 0.1 / 1 | 14.1 / 14.9 / 15.2 | 1.6 / 0.9 / 0.1 / 0 | the others' acknowledgements |
+| has the Activate | 66.0 / 66.1 / 67.0 | 2.6 / 1.9 / 1.2 / 15 | 15.0 / 15.1 / 15.2 | 3.8 / 3.8 / 3.0 / 13 | agreement |
+| has its share | 66.3 / 67.1 / 68.3 | 7.4 / 3.5 / 0 / 72 | 15.1 / 15.4 / 16.6 | 5.2 / 5.0 / 0.1 / 24 | a processor |
+| Handoff: has the Open | 16.6 / 16.8 / 18.9 | 2.8 / 1.5 / 2.6 / 10 | 6.0 / 6.1 / 6.2 | 3.3 / 2.3 / 4.7 / 6 | the lead, and then absent members' keys |
+| has `q` complete dealings | 149.5 / 151.1 / 152.0 | 4.7 / 2.3 / 3.6 / 20 | 41.6 / 42.3 / 42.9 | 6.4 / 3.9 / 6.3 / 10 | paced dealings |
+| has endorsed | 398 / 406 / **508** | 7.2 / 2.7 / 2.9 / 21 | 87.5 / 88.6 / 91.1 | 7.0 / 3.3 / 4.9 / 7 | paced completions |
+| has the Activate | 510.5 / 510.8 / 511.5 | 4.3 / 1.5 / 3.4 / 11 | 91.4 / 91.5 / 91.6 | 2.9 / 1.8 / 3.5 / 4 | the last endorser |
+
+The last column is read from the protocol's order and `activity.csv`; only the shares are measured. A host has 28 running members on 8 cores at 1,000, so a member's fair share is 29% of a core.
+
+**Why the last were last.** At 1,000, the long tail of the endorsements was 102 s. Of the last 66 members, 50 were on the two hosts that lost 25% of their time, against a median of 7%. At 400, the two hosts that sent 46% of the
+last signatures had lost 40 and 30%. The untraced run of 1,000 had most endorsements near second 425, and carried over while one host lost about 50% for six minutes.
+
+**What the changes gained.** Half of the endorsements of 1,000 came at second 398 instead of 546 and 496, and those of 400 at 88 instead of 95. The hosts differed, and each is one run, so the latencies of the three series do not compare.
+`forks` now hands off, and the backlog of a 60 s outage takes 5 s.
+
+**What stands in the way.**
+
+- The median height is within twice its limit, and p99 is not. Every step needs all `q` members, and on these hosts one is always slow: the untraced run of 1,000 had windows with a p99 of 469 to 2,120 ms before its lead,
+  while the median host was about 80% idle. No run had dedicated hosts, so these runs do not show that the targets hold there.
+- Not all of it is the hosts'. The peaks of both runs of 1,000, of 7.3 and 4.7 s, came as the endorsements ended. In that minute of the traced run, the median tunnel dropped 579 packets per second, at a mean of only 17,000.
+  That suggests a burst of ours, which was not traced to a message. Two thirds of the slowest paths' last signatures came from one host.
+- A handoff is 6 to 13 times its limit by design, since it paces its downloads. It has no remedy for a slow endorser when exactly `q` are present: 0.3.0 ended its one handoff of 400 at 100 ms, and this release two of three.
+- A genesis is 4 to 6 times its limit, and mostly waits after its Open. No shorter one was tried, since it meets its target.
+- During a ceremony of 1,000, a final height still costs the main thread 1.0 to 1.6 ms instead of 0.4. The cause was not found.
+
+**Mistakes in the method.** Only two validators' logs per host were kept, so that of the member that failed P7 after the power cut is lost. The budget allowed two runs of 1,000 and one of most other rows, instead of three.
