@@ -25,6 +25,8 @@ then. A timer before the first request would delay a collector that lacks the bl
 the traffic. So the `i`-th sender is asked with the probability `2 / min(i, 64)`: by calculation, 29 requests for 667 held
 messages. The first senders are the nearest, so the answer normally precedes the quorum.
 
+The first version held 4 KiB per peer, and so [dropped most of a backlog](cost-of-a-height.md#the-collapse-at-5-ms-rounds). The limit now follows the deepest pipeline of that many peers, and is about 52 MB for all together.
+
 An outcome has one sender, and a request would add a round trip. It is compressed only for members that have named its subject.
 
 A digest has 16 bytes. With 8, a block producer could find a collision with about 2^32 hashes, and make a collector expand

@@ -62,7 +62,60 @@ Outside the arithmetic the profile is flat. Each function costs a few µs per wa
 | Merged lines of both pairs, or sums of products instead of Karatsuba | Not built: at most 6% of a pairing by count. |
 | Members outside the quorum postpone their commits | Not built. It helps a shared disk, and adds to the tail everywhere else. |
 
-## Remaining distance
+## The collapse at 5 ms rounds
 
-The lock's confirmation is the largest item: it is a second serial sync, also across regions. [The journal's entry](mirrored-journal.md) says why it stays.
-A collector's main thread takes 21 ms at 400, against a target of 8. A member's own work is 5 of those, its combination up to 5, and most of the rest is 800 datagrams.
+On 27a766a0, 16 members at 5 ms fell 20 s behind in three of three runs on an idle machine. They then finalized 50 heights/s, with threads that were idle for 70% of the time. So nothing was saturated.
+The records of `/v1/heights` showed heights that became final one by one, each after a retry. [The compressor](compression.md) held about 21 signatures per peer until the collector had signed their subject,
+and dropped the rest. A backlog sends up to 256 at once. It also forgot its own subjects after 85 heights. The simulator has no compressor, so no seed could show that.
+
+The first guess was wrong: that one member collected all three steps. It did in some runs, but a build that only separated them still collapsed in one of three, and in all three runs with pauses or fewer cores.
+
+The rows have p99 in ms of 1,200 heights, in alternating runs of one binary with switches, unless they say otherwise. Identical runs differ twofold.
+
+| change | without | with | verdict |
+| --- | --- | --- | --- |
+| The compressor holds a whole pipeline | 20,392; 22,838; 21,221 on 27a766a0, on another machine | None of about 50 runs fell behind for good. After 4 s on 4 cores, the lag fell from 2.3 s to 0.1 s in one run, and to 1.1 s in another. | Adopted |
+| The driver flushes during a run of combinations | 339; 300 | 135; 135; 274 | Adopted. The slower recovery above had it. |
+| A pipeline commits inline only below 1/24 of the block interval; measured with no inline commits | 171; 271; 124 | 151; 178; 148, and p50 24 to 29 instead of 27 to 71 | Adopted |
+| Rank 0, 1 and 2 come first for the three steps, also without witnesses | | No measurable gain. It separates the collectors in the simulator, but on processes the timing often decides. | Adopted |
+| A member with a lease takes the last turn for the other steps | | Four simulator tests failed, and were not traced. | Rejected |
+| No hint while any other result waits | 135; 135; 274 | 143; 395; 144, and p50 68 to 149: every member pays twice what the collector saves | Rejected |
+| No hints while 3 results wait, and members verify those together ([patch](cost-of-a-height.patch)) | 263; 193; 113 | 114; 127; 79. From 6 results: 119; 95; 102 | Not adopted: it still misses 50, and adds a second rule for batches |
+| Compaction an eighth as often | 171; 271; 124 | 102; 172. At a quarter, 200 members take 3.01 syncs | Not adopted: the journal's files grow as much |
+
+The receipt step of 29 instead of 9 ms is a queue at its collector. In the slowest heights, all members waited 100 to 170 ms in one step, and no source timed out.
+
+## Later changes
+
+| change | gain |
+| --- | --- |
+| Hints from 32 members instead of 64 | 49 at 500 ms, one run each: 7.5 to 5.5 core-ms, and 28 / 33 to 27 / 28 ms |
+| While heights overlap, a block's record waits three quarters of a round for other writes | In the simulator, 49 members in three regions with syncs of 5 or 10 ms: 4.0–4.4 to 3.0–3.1 syncs at 200 ms with a third down, 3.3–3.9 to 3.2–3.4 at 100 ms, and 3.7–4.3 to 3.0 at 100 ms with all present. The latency differs less than between seeds. |
+| The same at 500 ms rounds | None, so it does not apply there. It also made `long_stall_does_not_slow_the_catch_up_that_ends_it` fail, by shortening its reference. |
+| Fat link-time optimization with one codegen unit | 4.29 to 4.11 core-ms at 200, in one run, and the same latency. Not adopted: the build took about 6 minutes instead of 1.5. |
+
+The longer wait has a price. A chain node that awaits each reply is unaffected at 100 ms rounds and 15 ms syncs. At 25 to 30 ms it falls behind either way, and further with the change, in four of four pairs.
+
+## What stands in the way
+
+`perf` on the idle EPYC, in µs per height, from one profile each.
+
+| | a member of 200 at 100 ms | a collector of 400 at 500 ms | a collector of 16 at 5 ms |
+| --- | --- | --- | --- |
+| Arithmetic | 2,560 | 9,230 | 3,420 |
+| The kernel | 1,110 | 13,380 | 530 |
+| of which waking and switching threads | 580 | 6,840 | 240 |
+| Protocol and transport | 250 | 2,160 | 100 |
+| Everything else | 710 | 3,780 | 310 |
+
+| target | obstacle |
+| --- | --- |
+| 200 at 100 ms in 30 / 45 | 200 times 4.2 core-ms is 26 ms of all 32 cores. A commit takes 4.7 to 5.0 ms when all share the disk, and a height has three in sequence. The collectors' arithmetic, the feeder and the client follow in sequence too. On tmpfs it took 37 / 43. |
+| 3.5 core-ms | The same arithmetic takes 1.6 ms alone, and 2.6 with all virtual cores busy. That and the kernel already exceed 3.5. `strace` shows about 30 system calls for a height, of which 9 are the commits'. |
+| 3 syncs | Three per height, and two per compaction. |
+| 400 at 500 ms in 60 / 80 | 400 times 6.5 core-ms is 81 ms of all 32 cores, and a commit takes 9.8 ms. On tmpfs it took 74 / 85. |
+| A leader's thread in 8 ms | Its arithmetic alone takes 9 ms, with the second thread of a combination. On loopback, its 400 datagrams also wake their receivers at its expense. A member that collects two steps takes 36 ms. |
+| 16 at 5 ms in 50 | Each collector's thread is busy for 4.3 to 4.8 of the 5 ms. With rounds of 7 ms, one run took 16 / 21, and with 5 ms on tmpfs 16 / 43. |
+| A genesis of 400 in 30 s | It takes 31 to 33 s. It was not profiled. |
+
+The lock's confirmation is a second serial sync, also across regions. [The journal's entry](mirrored-journal.md) says why it stays.

@@ -76,3 +76,40 @@ Without them, a member needs about 1.4 core-ms more by calculation.
 | 49, Simplex | 50, 52, 47 | 60, 64, 56 | 22.4, 23.0, 21.3 | 23.7 |
 | 100, Pelagic | 37, 40, 37 | 45, 55, 45 | 6.5, 7.2, 6.4 | 3.7 |
 | 100, Simplex | 132, 125, 122 | 193, 201, 173 | 38.4, 37.4, 37.5 | 48.9 |
+
+## The release
+
+ed72e56e alternated with 0.3.0, which ran first, on one machine. [performance.md](../../docs/performance.md#one-machine) has the method and the release's runs. The cores waited for their host
+for 53, 4 and 6 core-s in those, and for 47, 74 and 31 in these. The busiest thread is from `/proc/PID/task/TID/schedstat`.
+
+| 0.3.0 | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| 400 at 500 ms | 259 / 295 | 262 / 1,211 | 251 / 306 |
+| its core-ms; those of the release | 13.2; 6.6 | 15.0; 6.5 | 13.1; 6.6 |
+| its busiest main thread | 66 | 70 | 63 |
+| its genesis, s | 73 | 67 | 69 |
+| 200 at 100 ms | 303 / 431 | 289 / 356 | 179 / 326 |
+| its core-ms; KiB; syncs | 9.1; 20; 7.7 | 9.1; 20; 8.2 | 9.0; 20; 8.7 |
+| 16 at 5 ms | 5,166 / 8,542 | 5,210 / 7,909 | 5,161 / 8,157 |
+| 50 ms syncs | 366 / 372 | 366 / 370 | 366 / 370 |
+
+The release's three busiest main threads took 24, 23 and 18 ms at 400 in run 1, and then 36, 23, 6 and 35, 24, 6. At 200 they took 14, 14, 12, then 19, 13, 4, and then 27, 4, 4.
+So in four of those six networks, one member collected several steps.
+
+## Too few cores
+
+Single runs. The processes were confined to some cores after their genesis. For the pauses, 32 groups of members each stopped for a quarter of the time, for exponentially distributed durations.
+
+| build | setting | result |
+| --- | --- | --- |
+| 27a766a0 with another order of collectors | 400 at 500 ms on 8 cores, pauses of 100 ms for 15 s | 280 / 529 |
+| 1d7b1cad | the same with pauses of 600 ms for 25 s | 20,200 / 25,556, and still 22 s behind at the last of 70 heights; 12.3 core-ms, 30 KiB, 32 retries per member |
+| 1d7b1cad | 400 on 4 cores for 20 s, and then on 32 | The first height took 24 s, and the backlog drained within about 7 s more |
+| 1d7b1cad | 200 at 100 ms on 12 cores, pauses of 300 ms for 15 s | at most 4.6 s behind, and 239 ms at the end |
+| dd9d3da5, with fewer hints at 5 ms | 200 at 100 ms on 2 cores for 8 s, and then on 32 | at most 9 s behind, and 61 ms from about 17 s on |
+
+The second row is the lag of 20 s, and it is not fixed. The usual load takes 5 of the 8 cores, and at 12.3 core-ms it would take 10. The retries were not traced. One guess: a fair scheduler gives each of
+400 runnable processes 10 ms per round, and a collector needs 24, so it is late for as long as the others retry.
+
+The simulator does not show it. With 16 to 200 members on one host at 62% or 80% of its processor, the same pauses left no backlog. With 16 to 100, the backlog of a 20 s outage drained in 24 to 55 s,
+and at 125% it still finalized 24 to 28 of 40 heights. Five testbed scenarios with such pauses, side by side on 4 or 8 cores each, all ran into a limit of 260 s without a report, including one without faults.
