@@ -199,7 +199,8 @@ fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
     // Members that return would raise the usual load.
     steps.extend((cause_index != 2 && rng.bool()).then_some(Step::CrashVictims));
     let utilization = choose_item(rng, &[0.4, 0.6, 0.75]);
-    steps.extend([Step::AwaitHeights(6), Step::LimitCapacity(resource, utilization)]);
+    steps.push(Step::AwaitHeights(6));
+    let limit_index = steps.len();
     if has_virtual_hosts {
         let max_stall = Duration::from_millis(choose_item(rng, &[50, 200, 1000]));
         steps.extend([Step::SetSteal(Steal { max_portion: 0.6, max_stall }), Step::AwaitHeights(10)]);
@@ -216,7 +217,6 @@ fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
         phase_window_ms: 1500,
         max_latency: Duration::from_millis(choose_item(rng, &[1, 20, 80, 200])),
         corrupts_shadows: false,
-        plan: Some(Plan { steps, ..Plan::new(Placement::Random, Behavior::Mixed, 0) }),
         ..Parameters::new_with_hardware(seed, choose_item(rng, &[4, 7, 7, 10, 16]))
     };
     let hardware = parameters.get_hardware();
@@ -225,6 +225,15 @@ fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
     hardware.loss_probability = choose_item(rng, &[0.0, 0.002, 0.02]);
     hardware.loss_burst_duration = Duration::from_millis(choose_item(rng, &[0, 2, 20]));
     hardware.has_datagrams = rng.u8(..4) > 0;
+    // With one collector per step and no second copies, the usual load is so low that one wide position exceeds it manyfold.
+    let has_copies = hardware.has_datagrams && hardware.loss_probability > 0.0;
+    let utilization = match resource {
+        _ if has_copies || parameters.max_latency > parameters.config.max_round_trip / 10 => utilization,
+        Resource::Link | Resource::OneLink | Resource::Packets => utilization / 2.0,
+        Resource::Processor => utilization / 1.5,
+    };
+    steps.insert(limit_index, Step::LimitCapacity(resource, utilization));
+    parameters.plan = Some(Plan { steps, ..Plan::new(Placement::Random, Behavior::Mixed, 0) });
     parameters
 }
 

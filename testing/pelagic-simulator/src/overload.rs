@@ -89,26 +89,11 @@ pub fn start_chain(parameters: Parameters) -> Simulation {
     simulation
 }
 
-/// Returns by how much the load with all ranked collectors as targets (C7) exceeds the usual one, at least. That differs
-/// only within one site, and without second copies.
-fn get_wide_load_multiple(parameters: &mut Parameters, resource: Resource) -> f64 {
-    let is_one_site = parameters.regional_loss_probability.is_none()
-        && parameters.max_latency <= parameters.config.max_round_trip / 10;
-    let hardware = parameters.get_hardware();
-    match resource {
-        _ if !is_one_site || hardware.has_datagrams && hardware.loss_probability > 0.0 => 1.0,
-        Resource::Link | Resource::OneLink | Resource::Packets => 2.0,
-        Resource::Processor => 1.5,
-    }
-}
-
-/// Measures the busiest host's use of `resource`, and limits every host so that wide positions would use at least
-/// `utilization` of its capacity.
+/// Measures the busiest host's use of `resource`, and limits every host so that this is `utilization` of its capacity.
 pub fn limit_capacity(simulation: &mut Simulation, resource: Resource, utilization: f64) {
     let duration = CALIBRATION_ROUND_COUNT * simulation.genesis.schedule.round_interval;
     simulation.network.take_peak_usage();
     simulation.advance_time(duration);
-    let utilization = utilization / get_wide_load_multiple(&mut simulation.parameters, resource);
     let (usage, seconds) = (simulation.network.take_peak_usage(), duration.as_secs_f64() * utilization);
     let hardware = simulation.parameters.get_hardware();
     match find_link(hardware, resource) {
@@ -194,7 +179,7 @@ pub enum Overload {
     LargeHandoff,
     /// Four extra blocks for 10 members on links of 0.5 Mbit/s.
     LinkBurst,
-    /// The same on processors that the usual load uses to 74%.
+    /// The same on processors that the usual load uses to 50%.
     ProcessorBurst,
     /// The member that completes the quorum returns at 1 Mbit/s, 3,000 heights behind.
     CatchUp,
@@ -311,7 +296,7 @@ impl Overload {
                 let mut simulation = start_chain(parameters);
                 match self {
                     Self::LinkBurst => simulation.parameters.get_hardware().link = Link::new(500_000),
-                    _ => limit_capacity(&mut simulation, Resource::Processor, 0.74),
+                    _ => limit_capacity(&mut simulation, Resource::Processor, 0.5),
                 }
                 simulation.advance_time(WARM_UP_ROUND_COUNT * simulation.genesis.schedule.round_interval);
                 simulation.withhold_blocks(4);

@@ -60,7 +60,15 @@ fn participation_counts_a_block_until_one_second_after_its_finality() {
     let mut simulation = create_simulation();
     simulation.nodes[5].block_delay = Some(Duration::from_millis(800));
     simulation.nodes[6].block_delay = Some(Duration::from_secs(5));
-    simulation.advance_time(Duration::from_secs(80));
+    simulation.advance_time(Duration::from_secs(40));
+    // Each height has one witness, which counts its votes.
+    let missed_counts = [5, 6].map(|member| {
+        (0..7)
+            .map(|index| simulation.list_member_reports(index).members[member].missed_vote_count)
+            .sum::<u64>()
+    });
+    assert!(missed_counts[0] == 0 && missed_counts[1] > 70, "{missed_counts:?}");
+    simulation.advance_time(Duration::from_secs(40));
     let members = simulation.list_member_reports(0).members;
     let participation = Vec::from_iter(members.iter().map(|member| member.participation.unwrap()));
     assert_eq!(participation, [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 0.0]);
