@@ -27,6 +27,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [A primary that announces false deadlocks](design/false-deadlocks.md)
 - [Views that decide an attacked fork](design/fork-views.md)
 - [Fewer rules against a lasting overload](design/lasting-overload.md)
+- [Feedback loops under overload (not in 0.4.0)](design/overload-feedback.md)
 - [Mistaken blocks](design/mistaken-blocks.md)
 - [Forks without a proposer](design/optimistic-views.md)
 - [Sources, deputies and the cost of a round](design/outcome-sources.md)

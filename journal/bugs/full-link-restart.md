@@ -27,3 +27,5 @@ The third cause is untried.
 **Still open.** Seed 1733 now drains in about 30 s, but later fails P6: 74 of 2,564 heights exceed 2 s, in bursts at the start of each ceremony. `check-mutations` skips it.
 Seed 5167 still has 19 heights after 120 s; ceremonies run throughout. Seeds of the overload attack on one site still get the doubled capacity: without it, a restart of 16 members
 with 2% loss did not drain, and a burst on busy processors took up to 8 s instead of 6.
+
+[Further causes and their patch](../design/overload-feedback.md) are not in 0.4.0.

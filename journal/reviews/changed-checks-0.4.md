@@ -12,14 +12,17 @@ A verdict rests on that reading, unless it gives a result. Tests that were only 
 | The launcher of `testing/checks` (1b271343) | Its seed selected the order, times and targets of the faults. No scenario did. | `[[episodes]]`, `--seed` and `long/random-faults.toml`. Like the launcher, CI does not run it. The absence through three handoffs stays a fixed scenario. An episode does not wait for the previous one's recovery, so each has an epoch. |
 | `oversized-chunks` (1f2829c1) | The chain had come to wait for every share. The heights that were late in 0.3.0 were those before the `q`-th share, so a figure without them is not comparable. | `starts_at_first_share` starts it 2 s after the first share again. Nobody has run that with 400 members. |
 | Late responses in `ceremony_attacks/downloads.rs` | The limit rose from 1 to 1.5 s for three sizes, but the mean of four seeds replaced it only for 7 members. | 4 and 16 members have 1 s again; their delays were 0.11 and 0 s. |
-| Seed 1733 of the mutations' baseline (4f85da4c) | It was an expected failure, and had come to be skipped. Its backlog now drains, but 74 of its 2,564 heights exceed 2 s. | It must fail with P6, so the known issue has a test. |
+| Seed 1733 of the mutations' baseline (4f85da4c) | It was an expected failure, and had come to be skipped. Its backlog now drains, but 74 of its 2,564 heights exceed 2 s. | It must pass like every other, which it does by chance. The known issue has directed expected failures with up to 48 seeds. |
 
 ## Still weaker
 
 | check | finding |
 | --- | --- |
-| The capacities of the overload tests and seeds (d4583cac) | On one site, links get twice, and processors 1.5 times, what the stated utilization gives. The usual load had fallen 1.5 to 3.6 times, so the absolute capacity is between 0.55 and 1.33 of the former one. But the usual load fills a link to 37%, where the tests say 75%. At a true 75%, five tests failed at 0abeadc9. With the collectors' repair and runs of heights, three of the nine `backlog_drains` tests still do: 22 s for a limit of 20, 49 s for 40, and 103 s after a restart of all. Each of those backlogs ends. |
-| Missed votes in two health tests (d4583cac) | The least count fell from 50 and 70 to 16, since only a height's witnesses count now. The exact participation of each member is still required. |
+| The link capacity of the overload seeds (d4583cac) | On one site without second copies, the usual load fills a link to 20 to 37%, as the generator now states. That is up to 1.33 of the former absolute capacity. At 27 to 50%, seed 4 has a second backlog, which `backlogs_of_overload_seeds_drain` forbids, and more seeds fail P6. |
+| The utilization of the overload tests (d4583cac) | Five tests on one site now state and use 50%, where 0.3.0 had 74 or 75%. The usual load had fallen 1.5 to 3.6 times, so by calculation none has more absolute capacity than before. At 75% some of their seeds [still fail](../design/overload-feedback.md), and one such test is an expected failure. |
+| Missed votes in the process test of health (d4583cac) | The least count fell from 50 to 16, since only a height's witness counts now. The exact participation of each member is still required. The simulator's test again requires over 70 in 40 s, summed over the witnesses. |
+
+The author of these three changes wrote these rows.
 
 ## As strict
 
@@ -37,7 +40,7 @@ A verdict rests on that reading, unless it gives a result. Tests that were only 
 | `reconnection_repeats_a_whole_backlog_under_jitter` | It restarts the leader, and requires P6 and no retry above the first height. A vote that was not repeated would need one. |
 | `reconnections_repeat_only_the_lowest_heights…` | It subtracts one copy per request of a collector, and has four seeds instead of two. |
 | `block_jitter_causes_no_retry` | It leaves out the genesis, which has no block, and has three seeds instead of one. |
-| `burst_of_40_blocks…` allows 0.6 of a single height's messages, for 0.5 | It gained an absolute bound. The single height became cheaper. |
+| `burst_of_40_blocks…` allows 0.6 of a single height's messages, for 0.5 | It gained an absolute bound of 156. The single height became cheaper: the test has 154 and 269 messages, so 0.5 would fail. |
 | Ceremonies on the slowest links, the first handoff on slow links, and the throughput under overload | Each was an expected failure for a while. The strict forms pass again, and their weaker companions are gone. |
 | `failing_proposers_delay_no_fork_after_the_first` searches five times as many seeds | It is an expected failure, and a known issue. Its limit is unchanged. |
 | A stall opens 33 idle streams instead of all 200 (658a18dd) | That is T17's purpose. A failure of all datagrams must still open all. With 49 processes, exactly `q` and blocked datagrams, the slowest height took 1.5 s. |
