@@ -112,3 +112,22 @@ repeated gains nothing over 0.1.0.
 
 In single runs of 0.1.0 with IFMA, `backfill` reached 19,500 heights/s per core. `history` opened 10 million heights in
 0.9 ms (target 2 s) and 4.7 MiB, and a cold lookup's p99 was 0.12 ms, or 1.2 ms by round (target 5 ms).
+
+## Clients and encryption, against 0.4.0
+
+0.3.0 was measured on EPYC machines, and 0.4.0 on three cores of a fully loaded 2.1 GHz Xeon. Only the TypeScript catch-up was alternated on one machine, and there
+the releases are equal. So the other differences are not attributed.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| A reshare with 133 encryptions, without IFMA: the proposer; an endorser | 11.8; 6.9 s | 14.3; 8.4 s |
+| The same with 1 encryption; with none | 4.4; 2.2 s | 4.8; 2.1 s |
+| Rust client, medians: `watch`; `get_certificate`; `get_range` | 5; 7; 53 ms | 4; 2; 13 ms |
+| TypeScript `watch`, heights/s | 307 to 362 | 251 to 307 in nine runs |
+| TypeScript `getRange`, heights/s | 342 to 529 | 294 to 371 in nine runs |
+| A wallet's medians: `watch`; a short `getRange` | 34; 844 ms | 51; 932 ms |
+| The relayer: p50; maximum | 104 to 107; 147 ms | 122 to 132; 413 ms |
+| Solidity | | the same gas |
+| TLS deliveries per core-second; KiB per subscriber | 30,800; 44, behind nginx | 122,000; 1.9 |
+
+An earlier build of 0.4 served `latest` 29,000 to 35,000 times per core-second, against 28,000 to 33,000 for 0.3.0, in four alternating runs on a 2.8 GHz Xeon.
