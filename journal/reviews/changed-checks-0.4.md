@@ -68,7 +68,7 @@ testbed's scenarios with 7 members and without the time limits. Paths are below 
 
 `long/random-faults.toml` had never run with its time limits, and failed P6 twice with 13 members. Both times a subscriber was waiting for a
 server that a fault had hit: first the only relay (4.1 s), then partitioned validators (4.9 s). Other clients had those heights within 0.6 s. It now has two relays and one
-subscriber, on the relay that no fault hits, much as the old checker measured. An independent check accepted both changes, and noted that a subscriber's failover now rests on the resumers and `relay-restarts.toml`. The other limits held: 1.6 s after a power loss, 0.2 s in `paused-below-quorum`, and 1.5 s after the absence.
+subscriber, on the relay that no fault hits, much as the old checker measured. An independent check accepted both changes, and noted that a subscriber's failover now rests on the resumers and `relay-restarts.toml`. It then passed on ed72e56e, with a slowest height of 606 ms. The other limits held: 1.6 s after a power loss, 0.2 s in `paused-below-quorum`, and 1.5 s after the absence.
 
 | checks of `promises.py` | verdict today | as strict |
 | --- | --- | --- |

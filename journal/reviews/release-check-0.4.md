@@ -24,6 +24,9 @@ directly, such as `fence.json`; the client's side of a WebSocket, which is tungs
 
 The first run of `aggregate` failed, and the property was wrong: the first receivers derive their sub-shares, and ignore the ciphertext.
 
+All 32 targets ran for 60 s each on the product code of 0.4.0 (ed72e56e), without a sanitizer: 31 million executions, and no failure. That is short.
+`validator` had 19 runs, and `journal`, `chunk`, `export`, `history` and `snapshot` under 10,000 each. No new target was shown to fail on a seeded bug.
+
 ## A new user
 
 | step, in a fresh clone of 8da1c042 on two cores | result |
