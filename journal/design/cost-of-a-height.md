@@ -74,7 +74,7 @@ The rows have p99 in ms of 1,200 heights, in alternating runs of one binary with
 
 | change | without | with | verdict |
 | --- | --- | --- | --- |
-| The compressor holds a whole pipeline | 20,392; 22,838; 21,221 on 27a766a0, on another machine | None of about 50 runs fell behind for good. After 4 s on 4 cores, the lag fell from 2.3 s to 0.1 s in one run, and to 1.1 s in another. | Adopted |
+| The compressor holds a whole pipeline | 20,392; 22,838; 21,221 on 27a766a0, on another machine | None of about 40 runs fell behind for good. After 4 s on 4 cores, the lag fell from 2.3 s to 0.1 s in one run, and to 1.1 s in another. | Adopted |
 | The driver flushes during a run of combinations | 339; 300 | 135; 135; 274 | Adopted. The slower recovery above had it. |
 | A pipeline commits inline only below 1/24 of the block interval; measured with no inline commits | 171; 271; 124 | 151; 178; 148, and p50 24 to 29 instead of 27 to 71 | Adopted |
 | Rank 0, 1 and 2 come first for the three steps, also without witnesses | | No measurable gain. It separates the collectors in the simulator, but on processes the timing often decides. | Adopted |
@@ -92,13 +92,13 @@ The receipt step of 29 instead of 9 ms is a queue at its collector. In the slowe
 | Hints from 32 members instead of 64 | 49 at 500 ms, one run each: 7.5 to 5.5 core-ms, and 28 / 33 to 27 / 28 ms |
 | While heights overlap, a block's record waits three quarters of a round for other writes | In the simulator, 49 members in three regions with syncs of 5 or 10 ms: 4.0–4.4 to 3.0–3.1 syncs at 200 ms with a third down, 3.3–3.9 to 3.2–3.4 at 100 ms, and 3.7–4.3 to 3.0 at 100 ms with all present. The latency differs less than between seeds. |
 | The same at 500 ms rounds | None, so it does not apply there. It also made `long_stall_does_not_slow_the_catch_up_that_ends_it` fail, by shortening its reference. |
-| Fat link-time optimization with one codegen unit | 4.29 to 4.11 core-ms at 200, in one run, and the same latency. Not adopted: the build took about 6 minutes instead of 1.5. |
+| Fat link-time optimization with one codegen unit | 4.29 to 4.11 core-ms at 200, in one run, and the same latency. Not adopted: the build took about 6 minutes, beside two others, instead of 1.5. |
 
 The longer wait has a price. A chain node that awaits each reply is unaffected at 100 ms rounds and 15 ms syncs. At 25 to 30 ms it falls behind either way, and further with the change, in four of four pairs.
 
 ## What stands in the way
 
-`perf` on the idle EPYC, in µs per height, from one profile each.
+`perf` on the idle EPYC, in µs per height, from one profile each. The last column, and the run of 16 on tmpfs below, had the rejected rule of no hint while a result waits.
 
 | | a member of 200 at 100 ms | a collector of 400 at 500 ms | a collector of 16 at 5 ms |
 | --- | --- | --- | --- |
@@ -106,16 +106,17 @@ The longer wait has a price. A chain node that awaits each reply is unaffected a
 | The kernel | 1,110 | 13,380 | 530 |
 | of which waking and switching threads | 580 | 6,840 | 240 |
 | Protocol and transport | 250 | 2,160 | 100 |
-| Everything else | 710 | 3,780 | 310 |
+| Everything else | 710 | 3,840 | 300 |
 
 | target | obstacle |
 | --- | --- |
-| 200 at 100 ms in 30 / 45 | 200 times 4.2 core-ms is 26 ms of all 32 cores. A commit takes 4.7 to 5.0 ms when all share the disk, and a height has three in sequence. The collectors' arithmetic, the feeder and the client follow in sequence too. On tmpfs it took 37 / 43. |
+| 200 at 100 ms in 30 / 45 | 200 times 4.2 core-ms is 26 ms of all 32 cores. A commit takes 4.7 to 5.0 ms when all share the disk, and a height has three in sequence. The collectors' arithmetic, the feeder and the client follow in sequence too. On tmpfs an earlier build took 37 / 43. |
 | 3.5 core-ms | The same arithmetic takes 1.6 ms alone, and 2.6 with all virtual cores busy. That and the kernel already exceed 3.5. `strace` shows about 30 system calls for a height, of which 9 are the commits'. |
 | 3 syncs | Three per height, and two per compaction. |
-| 400 at 500 ms in 60 / 80 | 400 times 6.5 core-ms is 81 ms of all 32 cores, and a commit takes 9.8 ms. On tmpfs it took 74 / 85. |
+| 400 at 500 ms in 60 / 80 | 400 times 6.5 core-ms is 81 ms of all 32 cores, and a commit takes 9.8 ms. On tmpfs an earlier build took 74 / 85. |
 | A leader's thread in 8 ms | Its arithmetic alone takes 9 ms, with the second thread of a combination. On loopback, its 400 datagrams also wake their receivers at its expense. A member that collects two steps takes 36 ms. |
 | 16 at 5 ms in 50 | Each collector's thread is busy for 4.3 to 4.8 of the 5 ms. With rounds of 7 ms, one run took 16 / 21, and with 5 ms on tmpfs 16 / 43. |
+| Half of the p99 of Simplex at 49 | One run had 28 ms, with 5, 9 and 7 ms for the steps, and commits of 1.7 ms. Each step has a hint of 1.2 ms and the members' arithmetic in sequence. Other runs took 35 to 72. |
 | A genesis of 400 in 30 s | It takes 31 to 33 s. It was not profiled. |
 
 The lock's confirmation is a second serial sync, also across regions. [The journal's entry](mirrored-journal.md) says why it stays.

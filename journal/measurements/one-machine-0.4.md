@@ -96,6 +96,16 @@ for 53, 4 and 6 core-s in those, and for 47, 74 and 31 in these. The busiest thr
 The release's three busiest main threads took 24, 23 and 18 ms at 400 in run 1, and then 36, 23, 6 and 35, 24, 6. At 200 they took 14, 14, 12, then 19, 13, 4, and then 27, 4, 4.
 So in four of those six networks, one member collected several steps.
 
+Simplex alternated with the release as [above](#commonware-simplex), now with default settings. The cores waited 494 core-s for their host in these 240 s, which probably inflated
+five of Simplex's runs and Pelagic's third at 49. So only the first pair at 49 is comparable with the earlier series. Its ratio of p99 is 1.7, against a target of 2.
+
+| | p50 | p99 | core-ms |
+| --- | --- | --- | --- |
+| 49, Pelagic | 29, 31, 55 | 38, 35, 72 | 6.3, 6.4, 8.4 |
+| 49, Simplex | 52, 254, 52 | 63, 433, 157 | 22.9, 51.9, 24.3 |
+| 100, Pelagic | 36, 36, 36 | 46, 46, 41 | 6.1, 5.9, 6.0 |
+| 100, Simplex | 335, 151, 167 | 467, 317, 326 | 52.4, 41.0, 41.8 |
+
 ## Too few cores
 
 Single runs. The processes were confined to some cores after their genesis. For the pauses, 32 groups of members each stopped for a quarter of the time, for exponentially distributed durations.
@@ -110,6 +120,8 @@ Single runs. The processes were confined to some cores after their genesis. For 
 
 The second row is the lag of 20 s, and it is not fixed. The usual load takes 5 of the 8 cores, and at 12.3 core-ms it would take 10. The retries were not traced. One guess: a fair scheduler gives each of
 400 runnable processes 10 ms per round, and a collector needs 24, so it is late for as long as the others retry.
+
+On the release, `scripts/reproduce_saturation.py` had not ended after 170 s. A network that recovers would end it after about 90.
 
 The simulator does not show it. With 16 to 200 members on one host at 62% or 80% of its processor, the same pauses left no backlog. With 16 to 100, the backlog of a 20 s outage drained in 24 to 55 s,
 and at 125% it still finalized 24 to 28 of 40 heights. Five testbed scenarios with such pauses, side by side on 4 or 8 cores each, all ran into a limit of 260 s without a report, including one without faults.
