@@ -74,13 +74,14 @@ In six of these runs, each start chose between this build and 27a766a0.
 | S5, R4 and S10 (d99c45fa) | The first two are as strict. S10 is looser by one step: `q - 1` partial receipts that were sent to a deleting node count as a receipt. It still requires a certificate under the new sharing. |
 | Samples count from half of the votes (3c5ffbce) | In 16 simulations of 10 members, three dishonest ones lowered no score. A member that was absent for a third of the epoch scored 72 to 75, against 74 or 75 without them. |
 | `random-faults` has two relays and one subscriber | As strict for P6. No subscriber is on a faulty server any more, so failover rests on its resuming readers and on `relay-restarts`. |
+| The overload tests state their true utilization (6a5bd797) | By reading, no weaker than just before: five tests ran at 37.5 or 49%, and now at 50%, and the seeds' capacities are equal. They stay below the 75% of 0.3.0, where two new tests are expected to fail. |
 | The flood test omits mapped code (da344d3c) | Stricter: 50 MiB instead of 52. |
 
 With chain nodes that await each reply, rounds of 100 ms and syncs of 25 to 30 ms, finality can fall behind. With 3a3a423b the median was higher in four of four noisy pairs, by 8 to 51%. At 15 ms it was not.
 
 ## Sentences that promised more than was shown
 
-These were reported for correction.
+The documents now correct all four.
 
 - Wrapping keys "make a copy of the disk harmless". `identity.json` is not wrapped, and only an emulated TPM was tested.
 - A leaver that has lost its journal "is `joining`". A decommissioned founder that started again reported `retired`.
