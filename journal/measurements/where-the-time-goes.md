@@ -9,6 +9,7 @@ Each was written before its cluster started.
 2. **How much of that is the starved hosts, and do the first changes end the handoffs?** The run of 1,000 on the 24 least starved of 33 hosts, after a bare protocol on the same hosts.
 3. **What are the figures of 0.4.0, and do its promises hold when a third of the hosts lose power, or a region is cut off?** Five deployments of 24 or 27 hosts and one of 6, at once, each returned when its runs end.
 4. **Does every fault scenario pass with 400 validators on real disks?** Seven deployments of 3 or 8 hosts in one site, since no idle machine of 32 cores was available.
+5. **Are those failures the tunnels' or ours?** `relay-restarts` and `complaint-storm` on one machine of 32 cores, which has no tunnel.
 
 ## Method
 
@@ -112,7 +113,7 @@ These are the two traced ones. The limits are those of run 1.
 The last column is read from the protocol's order and `activity.csv`; only the shares are measured. A host has 28 running members on 8 cores at 1,000, so a member's fair share is 29% of a core.
 
 **Why the last were last.** At 1,000, the long tail of the endorsements was 102 s. Of the last 66 members, 50 were on the two hosts that lost 25% of their time, against a median of 7%. At 400, the two hosts that sent 46% of the
-last signatures had lost 40 and 30%. The untraced run of 1,000 had most endorsements near second 425, and carried over while one host lost about 50% for six minutes.
+last signatures had lost 40 and 30%. The untraced run of 1,000 had most of its sampled endorsements near second 430, and carried over while one host lost about 50% for six minutes.
 
 **What the changes gained.** Half of the endorsements of 1,000 came at second 398 instead of 546 and 496, and those of 400 at 88 instead of 95. The hosts differed, and each is one run, so the latencies of the three series do not compare.
 `forks` now hands off, and the backlog of a 60 s outage takes 5 s.
@@ -128,3 +129,25 @@ last signatures had lost 40 and 30%. The untraced run of 1,000 had most endorsem
 - During a ceremony of 1,000, a final height still costs the main thread 1.0 to 1.6 ms instead of 0.4. The cause was not found.
 
 **Mistakes in the method.** Only two validators' logs per host were kept, so that of the member that failed P7 after the power cut is lost. The budget allowed two runs of 1,000 and one of most other rows, instead of three.
+
+## 4. The fault scenarios with 400 validators
+
+ed72e56e, once each, with unchanged limits, on real disks in one site at an MTU of 60,000. Scenarios with a handoff had 8 hosts of 8 cores, and the others 3. `oversized-chunks` is in run 3, and `resizing` has a fixed size.
+**Six of 23 passed.** P1, P2, P3, P5 and API passed in all.
+
+| Verdicts that failed | Scenarios |
+| --- | --- |
+| None | `baseline`, `bad-partials`, `below-quorum`, `collector-kills`, `partitions`, `targeted-pauses` |
+| P6, with the worst window's p99 | `rolled-back-disks` 2.7 s, `fork-backlog-burst` 6.1 s, `power-loss` 7.4 s, `forks` 8.0 s |
+| P6, and `run`, since members ended without a share | `disk-faults` 10.9 s, `wiped-disks` 45 s |
+| P8 and `run`: every handoff carried over | `cheating-dealers`, `complaint-storm`, `dishonest-handoff`, `turnover` |
+| Those, and P6 with 2.2 to 3.4 s | `absence-and-disk-loss`, `absent-members`, `exact-quorum`, `false-accusers`, `handoff-crash-points` |
+| P6, P7 and `run` | `relay-restarts`: finality was 66 s behind, so the last power loss came late. The run ended at height 90 of 123, with 242 members reporting a share and others still recovering |
+| P4 and `run` | `handoff-kills`: no handoff ended |
+
+**That P4 verdict is the testbed's fault.** Each host triggers an `at_phase` fault by itself, and only one of eight triggered the last. Its census so covered 55 disks, each of which had every height. The five censuses of all
+hosts, and the final one, found every height on at least 358 disks. The testbed is not fixed.
+
+**A mistake in the method.** These hosts were too few: 55 to 133 validators shared a tunnel, and a larger MTU does not help small datagrams. In the five failed runs whose counters were read, the tunnels carried 30,000 to 70,000 packets
+per second and dropped thousands. So the series does not show that the scenarios pass on adequate hosts, nor does it separate the tunnels' limit from a regression. It does show that a packet limit still turns forks,
+restarts and complaints into a lag of up to a minute.
