@@ -122,6 +122,7 @@ The second row is the lag of 20 s, and it is not fixed. The usual load takes 5 o
 400 runnable processes 10 ms per round, and a collector needs 24, so it is late for as long as the others retry.
 
 On the release, `scripts/reproduce_saturation.py` had not ended after 170 s. A network that recovers would end it after about 90.
+In a second run it exited with 1. The first half of the heights took about 0.3 to 0.6 s. The lag then rose to 17 s, and was 10 s near the end.
 
 The simulator does not show it. With 16 to 200 members on one host at 62% or 80% of its processor, the same pauses left no backlog. With 16 to 100, the backlog of a 20 s outage drained in 24 to 55 s,
 and at 125% it still finalized 24 to 28 of 40 heights. Five testbed scenarios with such pauses, side by side on 4 or 8 cores each, all ran into a limit of 260 s without a report, including one without faults.
