@@ -52,7 +52,7 @@ connection. Authentication is Noise XN from `snow`, in which the responder has n
 
 ## Measurements
 
-[The manual](../../docs/sentries.md#performance) has the latencies.
+[The manual](../../docs/sentries.md#performance) has the latencies. A run on an idle machine failed before it started, because that machine lacked `nft`.
 
 [One hidden transport and 1,000 others](sentries-many-peers.patch) ran in one process, with two sentry processes, on three
 busy cores and an unoptimized build. All sessions were idle, and all went through the sentry that then failed. The figure is
