@@ -151,3 +151,10 @@ hosts, and the final one, found every height on at least 358 disks. The testbed 
 **A mistake in the method.** These hosts were too few: 55 to 133 validators shared a tunnel, and a larger MTU does not help small datagrams. In the five failed runs whose counters were read, the tunnels carried 30,000 to 70,000 packets
 per second and dropped thousands. So the series does not show that the scenarios pass on adequate hosts, nor does it separate the tunnels' limit from a regression. It does show that a packet limit still turns forks,
 restarts and complaints into a lag of up to a minute.
+
+## 5. Two of them on one machine
+
+The same build, once each, on 32 cores with IFMA and one real disk.
+
+- `complaint-storm` passed every verdict. Its handoff took 26 s, where [0.2](release-runs-0.2.md) took 10 s on other machines, and its worst window had a p99 of 551 ms. So the tunnels explain its failure above, but little of the lead is left.
+- `relay-restarts` certified every height, and all 400 members ended with a share. It **failed P6** alone, with a p99 of 11.9 s after 133 disks were wiped. That is not a tunnel's limit. No earlier release ran beside it.
