@@ -88,7 +88,9 @@ def main():
     with tempfile.TemporaryDirectory(dir=".") as parent:
         latencies_ms = measure_latencies(options, Path(parent, "devnet"))
     print(f"{len(latencies_ms)} of {HEIGHT_COUNT} heights; ms of every fifth: {latencies_ms[::5]}")
-    has_recovered = len(latencies_ms) == HEIGHT_COUNT and max(latencies_ms[-CHECKED_HEIGHT_COUNT:]) <= LATENCY_LIMIT_MS
+    has_recovered = (
+        len(latencies_ms) == HEIGHT_COUNT and max(latencies_ms[-CHECKED_HEIGHT_COUNT:]) <= LATENCY_LIMIT_MS
+    )
     print("finality has recovered" if has_recovered else "P6: the lag has outlasted the pauses")
     return 0 if has_recovered else 1
 
