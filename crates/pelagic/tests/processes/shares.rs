@@ -107,26 +107,30 @@ fn list_live_blobs(data_directory: &Path) -> (Vec<String>, Vec<String>) {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs() {
-    // Only members 1 to 3 run, so no height is final without member 2.
+    // Only members 1 to 3 run, so no height is final without each of them.
     let mut network = hand_off_and_kill_leaver(Network::start(4));
-    let epoch_urls = [0, 1].map(|epoch| format!("{}/v1/epochs/{epoch}", network.nodes[2].client_url));
+    // The Activate needs only three of four endorsements, so one of them may have no endorsement file.
+    let member = (1..4)
+        .find(|index| !network.list_files(*index, "blobs", "endorsed-000000000001-").is_empty())
+        .unwrap();
+    let epoch_urls = [0, 1].map(|epoch| format!("{}/v1/epochs/{epoch}", network.nodes[member].client_url));
     let expected_members = fetch_url(&epoch_urls[1]).parse_json()["members"].take();
-    network.kill_nodes([2]);
-    let (live_blobs, bundles) = list_live_blobs(&network.nodes[2].data_directory);
-    let share_path = network.list_files(2, "secrets", "share-").pop().unwrap();
+    network.kill_nodes([member]);
+    let (live_blobs, bundles) = list_live_blobs(&network.nodes[member].data_directory);
+    let share_path = network.list_files(member, "secrets", "share-").pop().unwrap();
     // Honest dealers cause no complaints, so this blob is corrupt from the start.
-    let paths = network.list_files(2, "blobs", "");
-    fs::write(network.locate_file(2, "data/blobs/complaints-000000000001-0000"), [1; 300]).unwrap();
+    let paths = network.list_files(member, "blobs", "");
+    fs::write(network.locate_file(member, "data/blobs/complaints-000000000001-0000"), [1; 300]).unwrap();
 
     let prefixes = ["complaints-", "log-2", "log-", "entry-", "committee-", "sharing-", "endorsed-", ""];
     for (height, prefix) in (EPOCH_LENGTH + 2..).zip(prefixes) {
         let paths =
             paths.iter().filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix));
         let originals: Vec<_> = paths.map(|path| (path, flip_bit(path))).collect();
-        assert!(!network.list_files(2, "blobs", prefix).is_empty(), "no blob starts with {prefix}");
+        assert!(!network.list_files(member, "blobs", prefix).is_empty(), "no blob starts with {prefix}");
 
-        network.start_nodes([2]);
-        network.nodes[2].wait_for_status("answers", TIMEOUT, |_| true);
+        network.start_nodes([member]);
+        network.nodes[member].wait_for_status("answers", TIMEOUT, |_| true);
         epoch_urls.iter().for_each(|url| assert!([200, 503].contains(&fetch_url(url).status)));
         network.finalize_height(height);
         assert!(share_path.exists());
@@ -138,11 +142,11 @@ fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs
             }
         }
         if prefix == "endorsed-" {
-            let path = network.locate_file(2, format!("data/blobs/{}", bundles[0]));
+            let path = network.locate_file(member, format!("data/blobs/{}", bundles[0]));
             wait_until("the bundle is fetched again", TIMEOUT, || path.exists().then_some(()));
         }
         assert_eq!(fetch_url(&epoch_urls[1]).parse_json()["members"], expected_members, "prefix {prefix}");
-        network.kill_nodes([2]);
+        network.kill_nodes([member]);
         originals.iter().for_each(|(path, original)| fs::write(path, original).unwrap());
     }
 }
