@@ -27,7 +27,7 @@ CHECKED_HEIGHT_COUNT = 10
 LATENCY_LIMIT_MS = 2000
 
 
-def wait_for_genesis(devnet, directory):
+def wait_for_genesis(devnet: subprocess.Popen[bytes], directory: Path) -> list[int]:
     """Returns the process ids of the validators."""
     while not (directory / "anchor.json").exists():
         if devnet.poll() is not None:
@@ -37,7 +37,7 @@ def wait_for_genesis(devnet, directory):
     return [node["pid"] for node in json.loads((directory / "devnet.json").read_text())["nodes"]]
 
 
-def confine_processes(process_ids, core_count):
+def confine_processes(process_ids: list[int], core_count: int) -> None:
     cores = sorted(os.sched_getaffinity(0))[:core_count]
     for process_id in process_ids:
         for thread_id in os.listdir(f"/proc/{process_id}/task"):
@@ -45,7 +45,7 @@ def confine_processes(process_ids, core_count):
                 os.sched_setaffinity(int(thread_id), cores)
 
 
-def pause_repeatedly(process_ids, seed):
+def pause_repeatedly(process_ids: list[int], seed: int) -> None:
     generator, deadline = random.Random(seed), time.monotonic() + FAULT_DURATION_S
     while time.monotonic() < deadline:
         for mean_delay_s, signal_number in ((MEAN_GAP_S, signal.SIGSTOP), (MEAN_PAUSE_S, signal.SIGCONT)):
@@ -54,7 +54,7 @@ def pause_repeatedly(process_ids, seed):
                 os.kill(process_id, signal_number)
 
 
-def measure_latencies(options, directory):
+def measure_latencies(options: argparse.Namespace, directory: Path) -> list[int]:
     """Returns the latency in ms of each height that has arrived."""
     command = [options.pelagic, "devnet", "--directory", directory, "--validators", str(options.validators)]
     command += ["--churn", "0", "--epoch-length", "43200", "--phase-window-ms", "4000"]
@@ -79,7 +79,7 @@ def measure_latencies(options, directory):
     return [round(sample["latency_ms"]) for sample in json.loads(report)["samples"]]
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pelagic", default="target/release/pelagic")
     parser.add_argument("--validators", type=int, default=400)
