@@ -12,3 +12,16 @@ These failed on 3c5ffbce, with the model's curve. Each passes on that commit wit
 | 3109322 of `disk-losses`, on 6a9505b6 | S5: an endorsement without its entry | **The product.** The blob of an endorsed Open became corrupt during a stall, and its endorser repeated the endorsement 50 s later. The scrub followed only decided entries, so in a long stall every copy of a locked Open could have decayed. | The scrub also covers the undecided entries that the member has endorsed or voted for. `endorser_replaces_a_corrupt_open…` fails without that. |
 
 The first three have no directed test. The mutations of S5, S10 and R4 show that those checks still report real violations.
+
+## Searches
+
+The simulator was built with thin link-time optimization and profile-guided optimization, which halved a mixed seed's time to 0.3 core-s. `target-cpu=native` made it five times slower, with most of the time in SHA-256.
+
+| code | mixed: seeds; failed | `disk-losses` | `--resize` |
+| --- | --- | --- | --- |
+| 3c5ffbce | 26,000; 20 | 6,000; 2 | 8,000; 5 |
+| 6a9505b6 | 20,000; 3 | 6,000; 1 | 12,000; 0 |
+| ed72e56e, the release's code: from 4000000, 4100000 and 4200000 | 20,000; 6 | 12,000; 0 | 14,000; 6 |
+
+Every failure on the release's code is P6 or an undrained backlog under a capacity limit: the known issue of the slowest links. Those seeds were classified by their reports, and not each traced.
+The 100,000 mixed seeds of earlier releases did not fit into the available processor time.
