@@ -19,7 +19,7 @@ use super::statement::{QuorumCertificate, Statement, Ticket, Value, Vote};
 use super::tally::Tally;
 
 /// The version of this module's encoding.
-pub const WIRE_VERSION: u32 = 8;
+pub const WIRE_VERSION: u32 = 9;
 
 /// Every completion without an encryption is smaller, in bytes.
 pub const MAX_INLINE_COMPLETION_SIZE: usize = 512;
