@@ -68,6 +68,7 @@ abstract contract GatewayInbox is GatewayPair {
     );
 
     error ReceivingDisabled();
+    error MissingLightClient(address lightClient);
     /// @notice The log is not a message of the remote gateway for this gateway.
     error ForeignLog(address emitter);
     error InsufficientGas(bytes32 sendId, uint256 gasLimit);
@@ -75,6 +76,9 @@ abstract contract GatewayInbox is GatewayPair {
     error InvalidRecipientResult(bytes4 result);
 
     constructor(PelagicLightClient lightClient) {
+        if (address(lightClient) != address(0) && address(lightClient).code.length == 0) {
+            revert MissingLightClient(address(lightClient));
+        }
         LIGHT_CLIENT = lightClient;
         // No message has nonce 0. The deployer thus pays for the first word, not the first message.
         provedWords[0] = 1;

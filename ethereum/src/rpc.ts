@@ -1,4 +1,5 @@
 /** The JSON-RPC client. It sends no batches, since providers limit or refuse them. */
+import { isDeepStrictEqual } from "node:util";
 import {
   BaseError,
   createPublicClient,
@@ -51,4 +52,14 @@ export function createRpcClient(
     });
   const transport = custom({ request: sendWithRetries }, { retryCount: 0 });
   return createPublicClient({ transport, cacheTime: 0, ccipRead: false });
+}
+
+/** Runs `read` twice, for a value that is kept or decides an irreversible step. Its result must be constant. */
+export async function readConfirmed<Value>(
+  description: string,
+  read: () => Promise<Value>,
+): Promise<Value> {
+  const [first, second] = [await read(), await read()];
+  if (isDeepStrictEqual(first, second)) return first;
+  throw new BaseError(`Two reads of ${description} returned different results.`);
 }

@@ -20,7 +20,7 @@ import {
   readTokenFile,
 } from "../options.ts";
 import { createRpcClient } from "../rpc.ts";
-import { type Chain, deployLightClient } from "./deployment.ts";
+import { type Chain, Deployment } from "./deployment.ts";
 import { deployGateways } from "./gateway-deployment.ts";
 import { LightClient } from "./light-client.ts";
 import type { MessageOptions } from "./messages/message-relayer.ts";
@@ -49,8 +49,8 @@ export function addDeployCommand(program: Command): void {
   addDestinationOptions(program.command("deploy"))
     .description("deploy a PelagicLightClient, and print its address")
     .action(async (options: DestinationOptions) => {
-      const chain = connectChain(options.rpcUrl, options);
-      console.log((await deployLightClient(chain, options.anchor)).toLowerCase());
+      const deployment = new Deployment(connectChain(options.rpcUrl, options));
+      console.log((await deployment.deployLightClient(options.anchor)).toLowerCase());
     });
   addDestinationOptions(program.command("deploy-gateways"))
     .description("deploy a PelagicGateway on each of two chains, and print the addresses as JSON")

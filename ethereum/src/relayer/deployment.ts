@@ -1,4 +1,9 @@
-/** Deploys a contract once, without relying on a receipt. */
+/**
+ * Deploys each contract of a chain once, without relying on a receipt.
+ *
+ * A later contract may name an earlier one, whose address depends on its nonce. So a creation that
+ * a reorganization drops is sent again with the same nonce, and no other transaction takes that.
+ */
 import { encodeConstructorArguments, type TrustAnchor } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
 import {
@@ -10,7 +15,12 @@ import {
   withRetry,
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
-import { type Operation, RevertError, type TransactionSender } from "./transaction-sender.ts";
+import {
+  type AccountState,
+  type Call,
+  RevertError,
+  type TransactionSender,
+} from "./transaction-sender.ts";
 
 const RETRY_COUNT = 9;
 const RETRY_DELAY_MS = 500;
@@ -20,40 +30,108 @@ export interface Chain {
   readonly sender: TransactionSender;
 }
 
-export function deployLightClient(chain: Chain, anchor: TrustAnchor): Promise<Address> {
-  const args = encodeConstructorArguments(anchor);
-  return deployContract(chain, encodeDeployData({ ...PelagicLightClient, args }));
+interface Creation {
+  readonly data: Hex;
+  /** Each nonce that its transaction may have been sent with. */
+  readonly candidateNonces: Set<number>;
+  /** Set once the contract's code has been read. */
+  nonce?: number;
 }
 
-/** Returns the address of the contract that the creation code `data` has created. */
-export async function deployContract({ rpc, sender }: Chain, data: Hex): Promise<Address> {
-  /** Each nonce that a transaction may have been sent with. */
-  const nonces = new Set<number>();
-  const computeAddress = (nonce: number): Address =>
-    getContractAddress({ from: sender.address, nonce: BigInt(nonce) });
-  let deploymentNonce = 0;
-  const operation: Operation = async ({ block, nonce }) => {
-    for (deploymentNonce of [...nonces].filter((candidate) => candidate < nonce)) {
+export class Deployment {
+  readonly #chain: Chain;
+  readonly #creations: Creation[] = [];
+
+  constructor(chain: Chain) {
+    this.#chain = chain;
+  }
+
+  deployLightClient(anchor: TrustAnchor): Promise<Address> {
+    const args = encodeConstructorArguments(anchor);
+    return this.deployContract(encodeDeployData({ ...PelagicLightClient, args }));
+  }
+
+  /** Returns the address of the contract that the creation code `data` has created. */
+  async deployContract(data: Hex): Promise<Address> {
+    const creation: Creation = { data, candidateNonces: new Set() };
+    this.#creations.push(creation);
+    await this.completeCreations();
+    return this.#computeAddress(creation.nonce as number);
+  }
+
+  /** Returns once one block has every contract of this deployment, at its address. */
+  async completeCreations(): Promise<void> {
+    let isComplete = false;
+    const applyCreation = () =>
+      this.#chain.sender.applyOperation(async (state) => {
+        const call = await this.#findMissingCreation(state);
+        isComplete = call === undefined;
+        return call;
+      });
+    let failureCount = 0;
+    for (let sendCount = 0; !isComplete; sendCount++) {
+      if (sendCount > RETRY_COUNT)
+        throw new Problem(
+          "transaction_failed",
+          `a contract is missing after ${sendCount} attempts`,
+        );
+      await withRetry(applyCreation, {
+        retryCount: RETRY_COUNT - failureCount,
+        delay: RETRY_DELAY_MS,
+        shouldRetry: ({ error }) => {
+          if (error instanceof RevertError) return false;
+          failureCount++;
+          console.error(`retrying: ${describeError(error)}`);
+          return true;
+        },
+      });
+    }
+  }
+
+  async #findMissingCreation(state: AccountState): Promise<Call | undefined> {
+    for (const creation of this.#creations) {
+      const { data, candidateNonces, nonce } = creation;
+      const usedNonce = await this.#findUsedNonce(
+        data,
+        nonce === undefined ? candidateNonces : [nonce],
+        state,
+      );
+      if (usedNonce !== undefined) creation.nonce = usedNonce;
+      else if (nonce === undefined) {
+        candidateNonces.add(state.nonce);
+        return { data };
+      } else if (nonce >= state.nonce) return { data, isResend: nonce === state.nonce };
+      else {
+        throw new Problem(
+          "transaction_failed",
+          `the contract ${this.#computeAddress(nonce)} is missing in block ${state.blockNumber}: after a ` +
+            `reorganization, another transaction has nonce ${nonce}. Use no contract of this command, and repeat it`,
+        );
+      }
+    }
+    return undefined;
+  }
+
+  /** Returns the one of `nonces` with which `data` has created a contract at `state.block`. */
+  async #findUsedNonce(
+    data: Hex,
+    nonces: Iterable<number>,
+    state: AccountState,
+  ): Promise<number | undefined> {
+    const { rpc } = this.#chain;
+    for (const nonce of [...nonces].filter((candidate) => candidate < state.nonce)) {
       // A pending transaction of an earlier process may have deployed another trust anchor there.
       const [code, expected] = await Promise.all([
-        rpc.getCode({ address: computeAddress(deploymentNonce), ...block }),
+        rpc.getCode({ address: this.#computeAddress(nonce), ...state.block }),
         rpc.call({ data }),
       ]);
       if (!expected.data) throw new Problem("rpc_failed", "eth_call returned no runtime code");
-      if (code === expected.data) return undefined;
+      if (code === expected.data) return nonce;
     }
-    deploymentNonce = nonce;
-    nonces.add(nonce);
-    return { data };
-  };
-  await withRetry(() => sender.applyOperation(operation), {
-    retryCount: RETRY_COUNT,
-    delay: RETRY_DELAY_MS,
-    shouldRetry: ({ error }) => {
-      if (error instanceof RevertError) return false;
-      console.error(`retrying: ${describeError(error)}`);
-      return true;
-    },
-  });
-  return computeAddress(deploymentNonce);
+    return undefined;
+  }
+
+  #computeAddress(nonce: number): Address {
+    return getContractAddress({ from: this.#chain.sender.address, nonce: BigInt(nonce) });
+  }
 }

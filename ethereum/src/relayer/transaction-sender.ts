@@ -9,7 +9,7 @@
  * - The nonce and the need for a transaction are read at the same block hash. A backend that lags
  *   therefore yields a used nonce, and cannot cause a second payment.
  * - No call is sent below an earlier call's nonce, with which the same one may be pending. If a
- *   reorganization frees such a nonce, an empty transfer takes it.
+ *   reorganization frees such a nonce, an empty transfer takes it, or the call that it had.
  */
 import { setTimeout } from "node:timers/promises";
 import {
@@ -57,6 +57,8 @@ export interface Call {
   readonly data: Hex;
   /** What the call can need beyond its estimate. Default: a third of the estimate. */
   readonly gasMargin?: bigint;
+  /** Whether this call had `state.nonce` before a reorganization freed it. */
+  readonly isResend?: boolean;
 }
 
 /** Returns the call that has the missing effects at `state.block`, or undefined if none is missing. */
@@ -106,11 +108,11 @@ export class TransactionSender {
           `${attemptCount} attempts had no effect: the endpoint lags, or another program uses ${this.address}`,
         );
       }
-      if (state.nonce < this.#highestSentNonce) {
+      if (state.nonce < this.#highestSentNonce && !call.isResend) {
         await this.#spendNonce({ to: this.address, data: "0x" }, state);
         continue;
       }
-      this.#highestSentNonce = state.nonce;
+      this.#highestSentNonce = Math.max(this.#highestSentNonce, state.nonce);
       const hash = await this.#spendNonce(call, state);
       const receipt = await this.#rpc.getTransactionReceipt({ hash }).catch(() => undefined);
       if (receipt?.status === "success") return hash;
@@ -134,7 +136,8 @@ export class TransactionSender {
   }
 
   /** Sends `call`, and returns its hash once `state.nonce` is no longer the lowest unused nonce. */
-  async #spendNonce({ gasMargin, ...call }: Call, state: AccountState): Promise<Hash> {
+  async #spendNonce({ to, data, gasMargin }: Call, state: AccountState): Promise<Hash> {
+    const call = { to, data };
     const { account, inclusionTimeoutMs } = this.#options;
     const { block, blockNumber, baseFee, maxGas, nonce } = state;
     const [chainId, estimatedGas, suggestedFee, balance] = await Promise.all([

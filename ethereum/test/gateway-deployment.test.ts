@@ -1,0 +1,115 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { PelagicGateway } from "pelagic-contracts";
+import { type Address, encodeDeployData, type Hex, parseTransaction } from "viem";
+import { privateKeyToAddress } from "viem/accounts";
+import { TestChain } from "../../clients/test-support/test-chain.ts";
+import { type Anvil, FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
+import { createFalseReply } from "../test-support/false-replies.ts";
+import {
+  forwardRequest,
+  listTransactions,
+  type Provider,
+  startProvider,
+} from "../test-support/provider.ts";
+import { ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
+
+async function createFixture(context: TestContext) {
+  const startChain = async (chainId: number) => {
+    const anvil = await startAnvil(context, { "chain-id": chainId });
+    const id = await anvil.client.snapshot();
+    return {
+      ...anvil,
+      provider: await startProvider(context, anvil.url),
+      dropBlocks: () => anvil.client.revert({ id }),
+    };
+  };
+  const [source, destination] = await Promise.all([startChain(31_337), startChain(31_338)]);
+  const startDeployment = () =>
+    new ServiceProcess(context, "deploy-gateways", {
+      anchor: writeTemporaryFile(context, JSON.stringify(new TestChain(2).anchor)),
+      "source-rpc-url": source.provider.url,
+      "rpc-url": destination.provider.url,
+      "private-key-file": writeTemporaryFile(context, FUNDED_KEY),
+    });
+  return { source, destination, startDeployment };
+}
+
+/** Runs `action` before `provider` forwards the first transaction with `nonce`. */
+function interceptTransaction(
+  provider: Provider,
+  nonce: number,
+  action: () => Promise<unknown>,
+): void {
+  provider.behavior = async (exchange) => {
+    const { method, params } = exchange.request;
+    if (
+      method === "eth_sendRawTransaction" &&
+      parseTransaction(params?.[0] as Hex).nonce === nonce
+    ) {
+      provider.behavior = forwardRequest;
+      await action();
+    }
+    return forwardRequest(exchange);
+  };
+}
+
+async function assertContracts(
+  deployment: ServiceProcess,
+  source: Anvil,
+  destination: Anvil,
+): Promise<void> {
+  assert.equal(await deployment.waitForExitCode(), 0, deployment.output);
+  const addresses: Record<string, Address> = JSON.parse(deployment.standardOutput);
+  for (const [name, address] of Object.entries(addresses)) {
+    const { client } = name.startsWith("source") ? source : destination;
+    assert.ok(await client.getCode({ address }), `${name} has no code`);
+  }
+}
+
+test("resends the light client's creation that a reorganization drops", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  interceptTransaction(destination.provider, 1, async () => {
+    await destination.dropBlocks();
+    await destination.client.mine({ blocks: 2 });
+  });
+  await assertContracts(startDeployment(), source, destination);
+  assert.ok(listTransactions(destination.provider).every(({ to }) => !to));
+});
+
+test("resends the source's gateway that is dropped while the destination's is pending", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  interceptTransaction(destination.provider, 1, source.dropBlocks);
+  await assertContracts(startDeployment(), source, destination);
+});
+
+test("fails if another transaction takes the nonce of a dropped creation", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  interceptTransaction(destination.provider, 1, async () => {
+    await source.dropBlocks();
+    await source.client.sendTransaction({
+      account: privateKeyToAddress(FUNDED_KEY),
+      to: FUNDED_ADDRESS,
+    });
+  });
+  const deployment = startDeployment();
+  assert.equal(await deployment.waitForExitCode(), 1);
+  assert.match(deployment.output, /another transaction has nonce 0/);
+  assert.equal(deployment.standardOutput, "");
+});
+
+test("deploys nothing after one false chain id", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  source.provider.behavior = createFalseReply(0, 0, ({ method }) => method === "eth_chainId");
+  assert.equal(await startDeployment().waitForExitCode(), 1);
+  assert.deepEqual(listTransactions(destination.provider), []);
+});
+
+test("a gateway's constructor refuses a light client without code", async (context) => {
+  const { client } = await startAnvil(context);
+  const data = encodeDeployData({
+    ...PelagicGateway,
+    args: [1n, FUNDED_ADDRESS, FUNDED_ADDRESS, true],
+  });
+  await assert.rejects(client.call({ data }), /revert/);
+});
