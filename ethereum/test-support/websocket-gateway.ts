@@ -1,4 +1,4 @@
-/** A WebSocket proxy that requires a password, and can drop connections or messages. */
+/** A WebSocket proxy that requires a password, and can drop connections, and drop or alter messages. */
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { WebSocket, WebSocketServer } from "ws";
@@ -10,6 +10,7 @@ export interface WebSocketGateway {
   readonly url: string;
   /** While it is set, the backend's messages are dropped. */
   isSilent: boolean;
+  convertMessage: (text: string) => string;
   closeConnections(): void;
 }
 
@@ -23,7 +24,10 @@ export async function startWebSocketGateway(
     const backend = new WebSocket(backendUrl).on("error", () => client.terminate());
     client.pause();
     backend.on("open", () => client.resume());
-    backend.on("message", (data) => gateway.isSilent || client.send(String(data)));
+    backend.on(
+      "message",
+      (data) => gateway.isSilent || client.send(gateway.convertMessage(String(data))),
+    );
     client.on("message", (data) => backend.send(String(data)));
     client.on("close", () => backend.terminate());
   });
@@ -31,6 +35,7 @@ export async function startWebSocketGateway(
   const gateway: WebSocketGateway = {
     url: `ws://${USER_INFORMATION}@127.0.0.1:${(server.address() as AddressInfo).port}`,
     isSilent: false,
+    convertMessage: (text) => text,
     closeConnections: () => {
       for (const client of server.clients) client.terminate();
     },

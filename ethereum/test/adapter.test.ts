@@ -94,13 +94,46 @@ test("takes heads from newHeads without polling, and subscribes again after a di
     await submitNextBlock();
     await submitNextBlock();
     provider.requests.length = 0;
+    const startMs = performance.now();
     for (const _ of listIntegers(0, 10)) await submitNextBlock();
-    assert.equal(countRequests(provider, "eth_blockNumber"), 0);
+    // Only a second without a notification causes a poll.
+    const maxPollCount = Math.floor((performance.now() - startMs) / 1000);
+    assert.ok(countRequests(provider, "eth_blockNumber") <= maxPollCount);
     assert.equal(countRequests(provider, "eth_getBlockByHash"), 0);
     gateway.closeConnections();
     await submitNextBlock();
   }
   assert.doesNotMatch(adapter.output, /hunter/);
+});
+
+test("submits no hash that only a notification has", async (context) => {
+  const { anvil, options, validator, submitNextBlock } = await createFixture(context, true);
+  const gateway = await startWebSocketGateway(context, anvil.url);
+  gateway.convertMessage = (text) => text.replace(/"hash":"0x.{8}/, '"hash":"0xffffffff');
+  const adapter = new ServiceProcess(context, "adapter", {
+    ...options,
+    "rpc-websocket-url": gateway.url,
+  });
+  await adapter.waitForOutput(/(subscribed to newHeads)/);
+  for (const _ of listIntegers(0, 3)) await submitNextBlock();
+  for (const { height, block_hash } of validator.blocks) {
+    const { hash } = await anvil.client.getBlock({ blockNumber: BigInt(height) });
+    assert.equal(`0x${block_hash}`, hash);
+  }
+});
+
+test("replaces a silent subscription although a tag confirms the blocks", async (context) => {
+  const { anvil, options } = await createFixture(context, true);
+  const gateway = await startWebSocketGateway(context, anvil.url);
+  const adapter = new ServiceProcess(context, "adapter", {
+    ...options,
+    confirmations: "safe",
+    "rpc-websocket-url": gateway.url,
+  });
+  await adapter.waitForOutput(/(subscribed to newHeads)/);
+  gateway.isSilent = true;
+  await anvil.client.setIntervalMining({ interval: 1 });
+  await adapter.waitForOutput(/(it has trailed the chain node)/);
 });
 
 test("polls while its subscription is silent, without reading an unchanged block at each poll", async (context) => {

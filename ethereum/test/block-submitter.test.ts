@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import {
   BATCH_LAG_TIMEOUT_MS,
   BlockSubmitter,
   MIN_WINDOW_SIZE,
+  STALL_TIMEOUT_MS,
 } from "../src/adapter/block-submitter.ts";
 import { Chain, type Confirmations } from "../src/adapter/chain.ts";
 import { type RoundClock, RoundSchedule } from "../src/adapter/rounds.ts";
@@ -20,6 +22,7 @@ import { Endpoint } from "../src/endpoint.ts";
 import { Problem } from "../src/problem.ts";
 import { createRpcClient } from "../src/rpc.ts";
 import { startAnvil } from "../test-support/anvil.ts";
+import { createFalseReply, FALSIFICATION_COUNT } from "../test-support/false-replies.ts";
 import {
   createErrorReply,
   createRateLimit,
@@ -221,14 +224,15 @@ for (const [confirmations, expectedCount] of [
   });
 }
 
-test("fetches no header again after a step fails", async (context) => {
+test("fetches only one header again after a step fails", async (context) => {
   const { provider, runStep } = await createFixture(context, 30);
   provider.behavior = (exchange) =>
     (provider.requests.length > 20 ? FAULTS.rateLimit : forwardRequest)(exchange);
   await assert.rejects(runStep(), /request limit reached/);
   provider.requests.length = 0;
   assert.deepEqual(await runStep(), listIntegers(1, 30));
-  assert.equal(provider.requests.length, 11);
+  // The head, ten missing headers, and the one that named a missing parent.
+  assert.equal(provider.requests.length, 12);
 });
 
 for (const [name, behavior] of [
@@ -406,4 +410,44 @@ test("tolerates a chain node that is one batch behind, until a timeout", async (
   const laterMs = performance.now() + BATCH_LAG_TIMEOUT_MS + 1;
   context.mock.method(performance, "now", () => laterMs);
   await assert.rejects(runStep(), { code: "chain_behind" });
+});
+
+test("submits the chain's blocks after any one false header", async (context) => {
+  const { client, provider, validator, runStep } = await createFixture(context, 3);
+  await runStep();
+  const expectedBlocks = validator.blocks;
+  let nowMs = performance.now();
+  context.mock.method(performance, "now", () => nowMs);
+  const runCase = async (requestIndex: number, seed: number): Promise<void> => {
+    const server = await startProvider(context, provider.url);
+    const falseReply = createFalseReply(requestIndex, seed);
+    server.behavior = falseReply;
+    const endpoint = new Endpoint(server.url);
+    const member = new MockValidator({ clientUrl: endpoint, chainUrl: endpoint, token: "" });
+    // A validator replaces the block that has the same hash.
+    member.submitBlock = async (block) => {
+      member.blocks = [
+        ...member.blocks.filter((held) => held.block_hash !== block.block_hash),
+        block,
+      ];
+    };
+    const chain = new Chain(createRpcClient(endpoint));
+    const submitter = new BlockSubmitter(chain, member, 0, new RoundSchedule([CLOCK]));
+    const hasBlock = (block: Block) => member.blocks.some((held) => isDeepStrictEqual(held, block));
+    for (let stepCount = 0; !expectedBlocks.every(hasBlock); stepCount++) {
+      assert.ok(
+        stepCount < 6,
+        `request ${requestIndex}, seed ${seed}: ${JSON.stringify(member.blocks)}`,
+      );
+      await submitter.submitMissingBlocks().catch(() => undefined);
+      nowMs += STALL_TIMEOUT_MS + 1;
+    }
+    assert.ok(falseReply.hasFalsified());
+  };
+  assert.equal(expectedBlocks.length, Number(await client.getBlockNumber()));
+  await Promise.all(
+    listIntegers(0, expectedBlocks.length).flatMap((requestIndex) =>
+      listIntegers(0, FALSIFICATION_COUNT).map((seed) => runCase(requestIndex, seed)),
+    ),
+  );
 });

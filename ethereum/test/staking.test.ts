@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { ExampleStaking } from "pelagic-contracts";
-import { type Address, decodeFunctionData } from "viem";
+import { type Address, decodeFunctionData, encodeFunctionData } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { Chain } from "../src/adapter/chain.ts";
@@ -9,6 +9,7 @@ import { PAGE_SIZE, StakingContract } from "../src/adapter/staking.ts";
 import { Endpoint } from "../src/endpoint.ts";
 import { createRpcClient } from "../src/rpc.ts";
 import { FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
+import { createFalseReply, FALSIFICATION_COUNT } from "../test-support/false-replies.ts";
 import { FAULTS, forwardRequest, startProvider } from "../test-support/provider.ts";
 
 async function deployStaking(context: TestContext) {
@@ -80,8 +81,13 @@ test("ranks the candidates of a past height across pages, and reads nothing agai
   await callFunction("deregisterIdentity");
   const head = await chain.getHead(0);
   provider.requests.length = 0;
-  provider.behavior = (exchange) =>
-    (provider.requests.length > PAGE_SIZE ? FAULTS.nullResult : forwardRequest)(exchange);
+  const failingCalls = listIntegers(PAGE_SIZE - 3, 3).map((id) =>
+    encodeFunctionData({ ...contract, functionName: "identities", args: [BigInt(id)] }),
+  );
+  provider.behavior = (exchange) => {
+    const isFailing = failingCalls.includes(Object(exchange.request.params?.[0]).data);
+    return (isFailing ? FAULTS.nullResult : forwardRequest)(exchange);
+  };
   const endedIds: number[] = [];
   const rankIds = async (offset: number): Promise<number[]> => {
     provider.requests.length = 0;
@@ -93,8 +99,8 @@ test("ranks the candidates of a past height across pages, and reads nothing agai
   await assert.rejects(rankIds(-1), /returned null/);
   provider.behavior = forwardRequest;
   assert.deepEqual(await rankIds(-1), listIntegers(0, PAGE_SIZE));
-  // The check of `block.number`, and the three identities that were missing.
-  assert.equal(provider.requests.length, 4);
+  // The check of `block.number`, and two reads of each identity that was missing.
+  assert.equal(provider.requests.length, 7);
   assert.deepEqual(await rankIds(0), [PAGE_SIZE, ...listIntegers(0, PAGE_SIZE)]);
   assert.equal(endedIds.length, 0);
   assert.deepEqual(await rankIds(1), [PAGE_SIZE, ...listIntegers(1, PAGE_SIZE - 1)]);
@@ -124,6 +130,25 @@ test("reads an ended registration for no later snapshot", async (context) => {
     .slice(1)
     .map(({ params }) => decodeFunctionData({ ...contract, data: Object(params?.[0]).data }).args);
   assert.deepEqual(new Set(calls.map(String)), new Set(["0,1", "39,1", `40,${PAGE_SIZE}`]));
+});
+
+test("keeps no registration from one false reply", async (context) => {
+  const { chain, provider, contract, registerIdentity } = await deployStaking(context);
+  for (const stake of [10n, 11n]) await registerIdentity(`{"stake":${stake}}`.padEnd(32), stake);
+  const head = await chain.getHead(0);
+  const rpc = createRpcClient(new Endpoint(provider.url));
+  const rankWith = (staking: StakingContract) =>
+    staking.rankRegistrations(head, head.height, () => undefined);
+  provider.requests.length = 0;
+  const expected = await rankWith(new StakingContract(rpc, contract.address));
+  for (const requestIndex of listIntegers(0, provider.requests.length)) {
+    for (const seed of listIntegers(0, FALSIFICATION_COUNT)) {
+      const staking = new StakingContract(rpc, contract.address);
+      provider.behavior = createFalseReply(requestIndex, seed);
+      const ranking = await rankWith(staking).catch(() => rankWith(staking));
+      assert.deepEqual(ranking, expected, `request ${requestIndex}, seed ${seed}`);
+    }
+  }
 });
 
 test("refuses a chain on which block.number is not the JSON-RPC height", async (context) => {

@@ -56,7 +56,6 @@ export class Chain {
   /** By query. Concurrent searches share these. */
   readonly #pendingRequests = new Map<string, Promise<Header>>();
   #batchSize = MIN_BATCH_SIZE;
-  #latestHeight = -1;
 
   constructor(rpc: PublicClient) {
     this.#rpc = rpc;
@@ -65,14 +64,8 @@ export class Chain {
   /** Returns the highest canonical block that has `confirmations`. It reads `latest` unless given. */
   async getHead(confirmations: Confirmations, latest?: Header): Promise<Header> {
     if (typeof confirmations === "string") return this.#fetchHeader({ blockTag: confirmations });
-    const head = latest ?? this.recordLatest(await this.#fetchHeader({ blockTag: "latest" }));
+    const head = latest ?? (await this.#fetchHeader({ blockTag: "latest" }));
     return this.limitHeight(head, Math.max(head.height - confirmations, 0));
-  }
-
-  /** Takes `head` as the chain node's latest block, and returns it. */
-  recordLatest(head: Header): Header {
-    this.#latestHeight = head.height;
-    return this.recordHeader(head);
   }
 
   /** Caches `header`, which the chain node has vouched for, and returns it. */
@@ -81,9 +74,10 @@ export class Chain {
     return header;
   }
 
-  /** Returns the height of the last `latest` block that was read or recorded, or -1. */
-  getLatestHeight(): number {
-    return this.#latestHeight;
+  /** Makes later searches read every header again. */
+  discardHeaders(): void {
+    this.#headers.clear();
+    this.#segmentStarts.clear();
   }
 
   async fetchLatestHeight(): Promise<number> {
@@ -135,7 +129,11 @@ export class Chain {
   }
 
   async getParent({ height, block_hash, parent_hash }: Header): Promise<Header> {
-    const parent = await this.getBlockByHash(parent_hash);
+    const parent = await this.getBlockByHash(parent_hash).catch((error: unknown) => {
+      // The reply that named this parent may have been wrong.
+      this.#headers.delete(block_hash);
+      throw error;
+    });
     if (parent.height === height - 1) return parent;
     for (const hash of [block_hash, parent_hash]) this.#headers.delete(hash);
     throw new Problem(

@@ -1,7 +1,7 @@
 /** Reads the target size of a past height from the `ExampleCommitteeSize` contract. */
 import { ExampleCommitteeSize } from "pelagic-contracts";
 import type { Address, PublicClient } from "viem";
-import type { BlockSelector } from "../rpc.ts";
+import { type BlockSelector, readConfirmed } from "../rpc.ts";
 import type { Header } from "./chain.ts";
 
 /** It reads the state of `head`, which must descend from the block of `snapshotHeight`. */
@@ -19,6 +19,7 @@ export function createTargetSizeReader(rpc: PublicClient, address: Address): Tar
       address,
       args: [BigInt(snapshotHeight)],
     } as const;
-    return (await rpc.readContract({ ...call, functionName: "getTargetSize" })) || undefined;
+    const readSize = () => rpc.readContract({ ...call, functionName: "getTargetSize" });
+    return (await readConfirmed(`getTargetSize(${snapshotHeight})`, readSize)) || undefined;
   };
 }

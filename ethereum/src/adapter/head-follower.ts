@@ -2,7 +2,8 @@
  * Learns of each new head early: from `newHeads` while that subscription works, and else by polling.
  *
  * It only saves time. It reports no problem and may miss a head, since each reconciliation of the
- * `BlockSubmitter` reads the head again.
+ * `BlockSubmitter` reads the head again. A notification only starts a read: on some chains, its hash
+ * is not that of the block.
  */
 import type { Logger } from "pino";
 import type { Endpoint } from "../endpoint.ts";
@@ -15,6 +16,7 @@ import { subscribeToHeads } from "./head-subscription.ts";
 const IDLE_DELAY_RATIO = 0.05;
 /** The limit of that growth, and the delay after a failed poll. */
 const MAX_IDLE_DELAY_MS = 1000;
+/** The delay between polls without a notification, which reveal a silent subscription. */
 const SUBSCRIPTION_CHECK_INTERVAL_MS = 1000;
 /** A subscription that trails the chain node's replies for this long is replaced. */
 const MAX_SUBSCRIPTION_LAG_MS = 10_000;
@@ -38,7 +40,8 @@ export class HeadFollower {
   #reconnectDelayMs = MIN_RECONNECT_DELAY_MS;
   #head: Header | undefined;
   #headTimeMs = performance.now();
-  #hasPollFoundHead = true;
+  /** After a notification, and after a poll that found a new head. */
+  #isHeadExpected = true;
 
   constructor(chain: Chain, pollIntervalMs: number, logger: Logger) {
     this.#chain = chain;
@@ -50,9 +53,7 @@ export class HeadFollower {
   async followHeads(endpoint: Endpoint, onHead: (head: Header) => Promise<void>): Promise<never> {
     this.#subscribeToHeads(endpoint);
     for (let delivered: Header | undefined; ;) {
-      const delayMs = this.#checkSubscription()
-        ? SUBSCRIPTION_CHECK_INTERVAL_MS
-        : await this.#pollHead().catch(() => MAX_IDLE_DELAY_MS);
+      const delayMs = await this.#pollHead().catch(() => MAX_IDLE_DELAY_MS);
       if (this.#head && this.#head !== delivered) {
         delivered = this.#head;
         await onHead(delivered);
@@ -69,26 +70,29 @@ export class HeadFollower {
     return this.#subscription !== undefined;
   }
 
-  /** Returns whether the subscription has sent every height that the chain node has reported. */
-  #checkSubscription(): boolean {
+  /** Returns whether the subscription's last height is `headHeight`, so that no poll is due. */
+  #checkSubscription(headHeight: number | undefined): boolean {
     const [subscription, nowMs] = [this.#subscription, performance.now()];
-    if (subscription?.height === undefined) return false;
-    const isCurrent = subscription.height >= this.#chain.getLatestHeight();
-    if (isCurrent) subscription.currentTimeMs = nowMs;
+    if (subscription === undefined || headHeight === undefined) return false;
+    subscription.height ??= headHeight;
+    if (subscription.height >= headHeight) subscription.currentTimeMs = nowMs;
     else if (nowMs - subscription.currentTimeMs > MAX_SUBSCRIPTION_LAG_MS)
       subscription.end(`it has trailed the chain node for ${MAX_SUBSCRIPTION_LAG_MS} ms`);
-    return isCurrent;
+    return subscription.height === headHeight;
   }
 
   /** Returns the delay before the next poll. */
   async #pollHead(): Promise<number> {
+    const isHeadExpected = this.#isHeadExpected;
+    this.#isHeadExpected = false;
     // A block lists all its transactions, so one that is probably unchanged is not read again.
-    const height = this.#hasPollFoundHead
+    const height = isHeadExpected
       ? undefined
       : await this.#chain.fetchLatestHeight().catch(() => undefined);
     const isUnchanged = this.#head !== undefined && height === this.#head.height;
-    this.#hasPollFoundHead = !isUnchanged && this.#recordHead(await this.#chain.getHead(0));
-    if (this.#subscription) this.#subscription.height ??= this.#head?.height;
+    const hasFoundHead = !isUnchanged && this.#recordHead(await this.#chain.getHead(0));
+    if (this.#checkSubscription(this.#head?.height)) return SUBSCRIPTION_CHECK_INTERVAL_MS;
+    this.#isHeadExpected ||= hasFoundHead;
     const idleDelayMs = this.getHeadAgeMs() * IDLE_DELAY_RATIO;
     return Math.max(this.#pollIntervalMs, Math.min(idleDelayMs, MAX_IDLE_DELAY_MS));
   }
@@ -106,11 +110,10 @@ export class HeadFollower {
         this.#subscription = { end, height: undefined, currentTimeMs: performance.now() };
         this.#logger.info("subscribed to newHeads");
       },
-      onHead: (head) => {
-        if (this.#subscription) this.#subscription.height = head.height;
+      onHeight: (height) => {
+        if (this.#subscription) this.#subscription.height = height;
         this.#reconnectDelayMs = MIN_RECONNECT_DELAY_MS;
-        this.#chain.recordLatest(head);
-        this.#recordHead(head);
+        this.#isHeadExpected = true;
         this.#wakeup.wakeLoop();
       },
       onEnd: (cause) => {

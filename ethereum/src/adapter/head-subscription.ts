@@ -2,11 +2,10 @@
 import type { WebSocket } from "ws";
 import type { Endpoint } from "../endpoint.ts";
 import { isHeader } from "../rpc-results.ts";
-import { convertHeader, type Header } from "./chain.ts";
 
 export interface HeadListener {
   readonly onSubscribe: () => void;
-  readonly onHead: (head: Header) => void;
+  readonly onHeight: (height: number) => void;
   /** Called once, also if the subscription never starts. */
   readonly onEnd: (cause: string) => void;
 }
@@ -39,7 +38,7 @@ export function subscribeToHeads(
   socket.on("message", (data) => {
     const { id, result, params } = parseMessage(String(data));
     const head = Object(Object(params).result);
-    if (isHeader(head)) listener.onHead(convertHeader(head));
+    if (isHeader(head)) listener.onHeight(Number(head.number));
     else if (id === REQUEST.id && result) {
       clearTimeout(timer);
       listener.onSubscribe();

@@ -3,7 +3,7 @@ import pLimit from "p-limit";
 import { ExampleStaking } from "pelagic-contracts";
 import { type Address, decodeAbiParameters, type PublicClient } from "viem";
 import { Problem } from "../problem.ts";
-import type { BlockSelector } from "../rpc.ts";
+import { type BlockSelector, readConfirmed } from "../rpc.ts";
 import type { Header } from "./chain.ts";
 
 export const PAGE_SIZE = 500;
@@ -125,12 +125,16 @@ export class StakingContract {
       address: this.#address,
       args: [BigInt(firstId), BigInt(count)],
     } as const;
-    return this.#rpc.readContract({ ...call, functionName: "listRegistrations" });
+    return readConfirmed(`listRegistrations(${firstId}, ${count})`, () =>
+      this.#rpc.readContract({ ...call, functionName: "listRegistrations" }),
+    );
   }
 
   #readIdentity(block: BlockSelector, id: number): Promise<string> {
     const call = { ...block, abi, address: this.#address, args: [BigInt(id)] } as const;
-    return this.#rpc.readContract({ ...call, functionName: "identities" });
+    return readConfirmed(`identities(${id})`, () =>
+      this.#rpc.readContract({ ...call, functionName: "identities" }),
+    );
   }
 }
 

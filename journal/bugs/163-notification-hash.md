@@ -1,0 +1,13 @@
+# The adapter had a hash certified that only `newHeads` had
+
+- **Found by** a tester of 0.4.0, from reports on Cronos, ZetaChain and cosmos/evm.
+- **Symptom.** Height 1 got a certificate for a hash that is no block, and the chain halted. With `--confirmations safe`, a silent subscription was never noticed.
+- **Cause.** A notification was cached as a header, and submitted without a read. The subscription was compared with a latest height that only
+  reads of `latest` recorded, and notifications lowered.
+- **Fix.** A notification only starts a read of `latest`. The head follower compares the subscription with its own reads, and polls after a second
+  without a notification. The shared latest height is deleted.
+- **The same kind.** One false header stayed in the cache, and one false registration for the process's life.
+  [A reply is a hint](../design/reply-is-a-hint.md) lists every value.
+- **Cost.** One more round trip to the chain node per block, one `eth_blockNumber` per idle second, and twice the calls to the staking contract.
+- **Tests.** `adapter.test.ts`: "submits no hash that only a notification has", "replaces a silent subscription ...". `block-submitter.test.ts`:
+  "... after any one false header". `staking.test.ts`: "keeps no registration from one false reply".
