@@ -26,6 +26,8 @@ pub struct DeletionFacts {
     pub is_recovered: bool,
     /// Whether a height is final in an epoch whose committee it does not know.
     pub is_log_outdated: bool,
+    /// Whether a quorum of its newest committee has recently answered it, and none of those with a longer log.
+    pub has_confirmed_head: bool,
     /// Whether an open committee, the running ceremony or the next roster lists it.
     pub is_listed: bool,
     /// Whether it holds any secret but its floor.
@@ -79,7 +81,12 @@ pub fn is_listed_launch_key(genesis: &Genesis, owner: &PublicKeys, launch_key: &
 impl DeletionFacts {
     /// Applies M6.
     pub fn can_delete_data(&self) -> bool {
-        self.is_recovered && !self.is_log_outdated && !self.is_listed && !self.has_keys && self.has_successors
+        self.is_recovered
+            && !self.is_log_outdated
+            && self.has_confirmed_head
+            && !self.is_listed
+            && !self.has_keys
+            && self.has_successors
     }
 }
 

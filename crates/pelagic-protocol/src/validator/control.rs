@@ -71,7 +71,7 @@ impl Validator {
         self.readiness.follow_progress(&self.context, &mut self.replica);
         self.readiness.observe_archive(&self.context, &self.replica, &self.peers);
         self.update_claim();
-        let awaited = if self.membership.awaits_successors(&self.borrow_membership_view()) {
+        let awaited = if self.borrow_membership_view().is_unlisted() {
             AwaitedAnswers::All
         } else if self.readiness.needs_answers(&self.replica) {
             AwaitedAnswers::First
@@ -102,6 +102,7 @@ impl Validator {
         MembershipView {
             context: &self.context,
             replica: &self.replica,
+            peers: &self.peers,
             is_recovering: self.catch_up.is_recovering(),
             is_in_roster: self.readiness.is_in_roster(&self.context, self.replica.get_log()),
         }

@@ -20,12 +20,18 @@ pub(super) struct Membership {
 pub(super) struct MembershipView<'a> {
     pub context: &'a Context,
     pub replica: &'a Replica,
+    pub peers: &'a Peers,
     pub is_recovering: bool,
     /// Whether the next roster lists this validator, by its own chain node or by `f + 1` members.
     pub is_in_roster: bool,
 }
 
 impl MembershipView<'_> {
+    /// Returns whether this validator has recovered, and knows no committee or roster that lists it.
+    pub fn is_unlisted(&self) -> bool {
+        !(self.is_recovering || self.is_certifying() || self.is_incoming())
+    }
+
     /// Returns whether the newest committee lists this validator, or the next one may.
     fn is_incoming(&self) -> bool {
         let (log, own_keys) = (self.replica.get_log(), &self.context.own_keys);
@@ -63,18 +69,16 @@ impl Membership {
         });
     }
 
-    /// Returns whether this validator is outside the certifying committee, and still lacks the claims of S12.
-    pub fn awaits_successors(&self, view: &MembershipView) -> bool {
-        !(view.is_recovering
-            || view.is_certifying()
-            || view.is_incoming()
-            || self.retirement.has_successors())
-    }
-
     pub fn can_delete_data(&self, view: &MembershipView) -> bool {
+        let log = view.replica.get_log();
         let facts = DeletionFacts {
             is_recovered: !view.is_recovering,
             is_log_outdated: view.replica.is_log_outdated(),
+            has_confirmed_head: view.peers.has_confirmed_head(
+                view.context,
+                &log.get_current_epoch().committee,
+                log.get_head(),
+            ),
             is_listed: view.is_certifying() || view.is_incoming(),
             has_keys: view.replica.get_signer().get_keys().has_keys(),
             has_successors: self.retirement.has_successors(),

@@ -72,6 +72,31 @@ fn former_member_that_lacks_the_committee_of_a_final_height_may_not_delete_its_d
     assert!(!can_delete_data(&simulation, LEAVER));
 }
 
+#[test]
+fn isolated_former_member_that_is_seated_again_may_not_delete_its_data() {
+    let (mut simulation, joiner) = prepare_return();
+    simulation.start_node(LEAVER);
+    wait_until_retired(&mut simulation);
+    simulation.set_message_filter(|envelope| envelope.recipient != LEAVER);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    assert!(!can_delete_data(&simulation, LEAVER) && get_state(&simulation) != State::Retired);
+    // The leaver knows no sealed epoch 2, so it refuses this roster.
+    replace_member(&mut simulation, 3, joiner, LEAVER);
+    stop_chain_at(&mut simulation, 3 * EPOCH_LENGTH + 2);
+    assert!(!can_delete_data(&simulation, LEAVER));
+}
+
+#[test]
+fn retirement_lasts_while_a_quorum_answers_although_the_chain_is_paused() {
+    let (mut simulation, _) = prepare_return();
+    simulation.start_node(LEAVER);
+    wait_until_retired(&mut simulation);
+    simulation.crash_node(0);
+    assert!(
+        !simulation.run_until(Duration::from_secs(200), |simulation| !can_delete_data(simulation, LEAVER))
+    );
+}
+
 /// The leaver loses its disk as a member, is restored, and is down from its last height until after its return.
 #[test]
 fn member_that_was_restored_before_leaving_is_seated_again_while_it_is_down() {
