@@ -20,6 +20,8 @@ The old host does not add the moved secrets to its list of erased ones. A valida
 
 A lost confirmation leaves the old host fenced with its data, and the new one usable. The sender cannot tell that from a failed copy, so it never unfences itself. [A repeated command](../bugs/migration-erased-what-was-needed.md) can tell.
 
+[Later bugs](erasing-commands.md) changed who lists a secret, and who chooses the `transfer_id`.
+
 ## Not built
 
 The history is copied while the validator is down. Copying it beforehand would shorten that for a large one.

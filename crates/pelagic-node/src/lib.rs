@@ -33,10 +33,11 @@ pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
 pub use pelagic_storage::{
-    Fence, StoppedNode, StorageError, files, first_start, identity_file, initial_key, select_anchor, transfer,
+    Fence, StoppedNode, StorageError, data_files, files, first_start, identity_file, initial_key,
+    select_anchor, transfer,
 };
 pub use pelagic_transport::Version;
-pub use protection::{check_host, disable_core_dumps, erase_secrets, prevent_swapping};
+pub use protection::{check_host, disable_core_dumps, list_record_locations, prevent_swapping};
 pub use runtime::upgrade::{block_node_signals, is_stop_pending, is_stop_requested};
 
 /// Returns a generator seeded by the operating system.

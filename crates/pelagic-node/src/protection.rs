@@ -10,18 +10,18 @@ use std::fs;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::path::{Path, PathBuf};
 
-use pelagic_protocol::SecretStore;
+use pelagic_storage::data_files::record_links;
 use pelagic_storage::{DataDirectory, Owner, RecordLocation, Wrapping, WrappingKeys};
 use rustix::fs::{Access, access};
 
-use self::file_systems::find_volatile_file_system;
+use self::file_systems::{find_volatile_file_system, is_mount_point};
 pub(crate) use self::file_systems::{refuse_unerasable_storage, refuse_volatile_storage};
 use self::key_command::KeyCommand;
 pub use self::memory::{disable_core_dumps, prevent_swapping};
 use self::permissions::restrict_access;
 use crate::files::{
-    DirectoryLock, Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory,
-    replace_file, update_origin,
+    Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory, replace_file_with_mode,
+    update_origin,
 };
 use crate::first_start::FirstStart;
 use crate::initial_key::list_key_files;
@@ -53,9 +53,15 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     for entry in fs::read_dir(&secrets_directory).add_context("list", &secrets_directory)? {
         restrict_access(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;
     }
+    // A backup can reach such a directory without passing through `data_directory`.
+    let has_other_path = secrets_directory.is_symlink() || is_mount_point(&secrets_directory)?;
     for (name, content) in EXCLUSION_MARKERS {
-        write_if_changed(&config.data_directory.join(name), content.as_bytes())?;
+        write_if_changed(&config.data_directory.join(name), content.as_bytes(), 0o644)?;
+        if has_other_path {
+            write_if_changed(&secrets_directory.join(name), content.as_bytes(), 0o600)?;
+        }
     }
+    record_links(&config.data_directory)?;
     if compare_origin(&config.data_directory) == Some(false) {
         tracing::warn!(
             path = %config.data_directory.display(),
@@ -100,22 +106,9 @@ pub(crate) fn open_secrets(
     Ok(directory.open_secrets(owner, list_record_locations(config)?, wrapping)?)
 }
 
-/// Erases each secret of the fenced data directory, whose `lock` the caller holds, with its wrapping key. The result holds
-/// that lock.
-pub fn erase_secrets(config: &NodeConfig, lock: DirectoryLock) -> Result<DataDirectory, NodeError> {
-    let (directory, owner) = DataDirectory::open_fenced(&config.data_directory, lock)?;
-    if let Some(owner) = owner {
-        open_secrets(config, &directory, owner)?;
-        for (name, _) in directory.read_secrets().map_err(NodeError::Storage)? {
-            directory.erase_secret(&name).map_err(NodeError::Storage)?;
-        }
-    }
-    Ok(directory)
-}
-
 /// Returns where the list of erased secrets may be: beside `identity_file`, and beside `data_directory`. Fails unless one
 /// of them can keep it.
-fn list_record_locations(config: &NodeConfig) -> Result<Vec<RecordLocation>, NodeError> {
+pub fn list_record_locations(config: &NodeConfig) -> Result<Vec<RecordLocation>, NodeError> {
     let data_directory =
         std::path::absolute(&config.data_directory).add_context("resolve", &config.data_directory)?;
     // Collecting the components drops a trailing slash.
@@ -183,9 +176,9 @@ fn list_links(path: &Path) -> BTreeSet<PathBuf> {
 }
 
 /// Writes durably, because a backup can run between a power loss and the next start.
-fn write_if_changed(path: &Path, content: &[u8]) -> Result<(), FileError> {
+fn write_if_changed(path: &Path, content: &[u8], mode: u32) -> Result<(), FileError> {
     if fs::read(path).is_ok_and(|stored| stored == content) {
         return Ok(());
     }
-    replace_file(path, content)
+    replace_file_with_mode(path, &[content], mode)
 }

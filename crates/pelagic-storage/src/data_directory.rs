@@ -152,19 +152,9 @@ impl DataDirectory {
     pub(crate) fn lock(disk: &Disk, path: &Path) -> Result<Self, StorageError> {
         let lock = DirectoryLock::try_acquire(disk, path)?
             .ok_or_else(|| StorageError::Locked { path: path.to_owned() })?;
-        Ok(Self::from_lock(disk, path, lock))
-    }
-
-    /// Returns the fenced directory `path`, whose `lock` the caller holds, and its owner, unless it has lost its format.
-    pub fn open_fenced(path: &Path, lock: DirectoryLock) -> Result<(Self, Option<Owner>), FileError> {
-        let owner = Format::read_from(&Disk::REAL, path)?.map(|format| format.owner);
-        Ok((Self::from_lock(&Disk::REAL, path, lock), owner))
-    }
-
-    fn from_lock(disk: &Disk, path: &Path, lock: DirectoryLock) -> Self {
         let [blobs, rosters] = ["blobs", "rosters"].map(|name| BlobDirectory::new(disk, path.join(name)));
         let secrets = SecretDirectory::new(disk, path.join("secrets"));
-        Self {
+        Ok(Self {
             disk: disk.clone(),
             path: path.to_owned(),
             lock,
@@ -172,7 +162,7 @@ impl DataDirectory {
             secrets,
             rosters,
             history: OnceLock::new(),
-        }
+        })
     }
 
     /// The history keeps the blobs of its segments, as that of a relay does.

@@ -3,10 +3,16 @@
 //! Each is a sequence of [`Entries`], which are SHA-256 digests. So their loss or corruption can only leave
 //! a restored secret in place, and never costs one that the node needs. A location has two files with the same content, so
 //! an unreadable one can be replaced. The record is the union of all locations, and is written to the first that works.
+//!
+//! Only the protocol adds a secret, once it is obsolete. A command cannot know whether another directory still uses it.
 
 mod entries;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+
+use pelagic_types::bytes::{Bytes, Hash};
+use zeroize::Zeroizing;
 
 use self::entries::Entries;
 use crate::Owner;
@@ -34,6 +40,7 @@ impl RecordLocation {
 
 pub(crate) struct ErasureRecord {
     disk: Disk,
+    owner: Owner,
     locations: Vec<RecordLocation>,
     entries: Entries,
 }
@@ -53,13 +60,41 @@ impl ErasureRecord {
             "no location is writable: {locations:?}"
         );
         let mut record =
-            Self { disk: disk.clone(), locations: locations.clone(), entries: Entries::new(owner) };
+            Self { disk: disk.clone(), owner, locations: locations.clone(), entries: Entries::new(owner) };
         locations.iter().try_for_each(|location| require_readable_file(record.merge_files(location)))?;
         Ok(record)
     }
 
     pub(crate) fn contains_secret(&self, name: &str, content: &[u8]) -> bool {
         self.entries.contains_secret(name, content)
+    }
+
+    pub(crate) fn list_entries(&self) -> Vec<Hash> {
+        self.entries.encode().as_chunks().0.iter().copied().map(Bytes).collect()
+    }
+
+    /// Durably adds the `entries` of another host, which has sent these `secrets`. Fails if the next start here would erase
+    /// one of them that a start there would keep.
+    pub(crate) fn merge_received(
+        &mut self,
+        entries: &[Hash],
+        secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
+    ) -> Result<(), FileError> {
+        let encoded = Vec::from_iter(entries.iter().flat_map(|entry| entry.0));
+        let mut received = Entries::new(self.owner);
+        received.merge_encoding(&encoded);
+        for (name, content) in secrets {
+            if self.contains_secret(name, content) && !received.contains_secret(name, content) {
+                let paths = Vec::from_iter(self.locations.iter().flat_map(RecordLocation::list_paths));
+                let reason = format!(
+                    "this host lists {name} as erased, and the old host does not. If the old host's data_directory is the \
+                     one on which the validator last ran, delete those of {paths:?} that exist"
+                );
+                return Err(FileError::invalid(&paths[0], reason));
+            }
+        }
+        self.entries.merge_encoding(&encoded);
+        self.repair_files()
     }
 
     /// Durably adds a secret. `stored_names` are all secrets that the node holds.

@@ -12,13 +12,16 @@ pub(crate) const FENCE_FILE: &str = "fence.json";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum Fence {
-    /// Its content is whole, and another host may have a copy.
+    /// Its content is whole, and one other host may have a copy.
     Sending {
-        /// Random. The host with a complete copy has it too.
+        /// Names that host's directory, which has chosen it at random.
         transfer_id: u64,
     },
     /// Its content is an incomplete copy.
-    Receiving,
+    Receiving {
+        /// What the sender's fence will have. Version 0.4.0 wrote none.
+        transfer_id: Option<u64>,
+    },
     /// Another host has its content.
     Moved,
     /// Its content is no longer needed.
@@ -51,10 +54,12 @@ impl Fence {
     pub fn describe_state(self) -> &'static str {
         match self {
             Self::Sending { .. } => {
-                "`pelagic migrate` has not finished; run it again. To stay on this host, make sure that the other has no \
-                 copy, and delete fence.json"
+                "`pelagic migrate` has not finished; run it again with the same new host. To stay here or choose another, \
+                 make sure that the new host has no copy (`pelagic decommission --force` erases one), and delete fence.json"
             }
-            Self::Receiving => "it has an incomplete copy; run `pelagic migrate` on the old host again",
+            Self::Receiving { .. } => {
+                "it has an incomplete copy; run `pelagic migrate` on the old host again"
+            }
             Self::Moved => "the validator has moved to another host; disable this service",
             Self::Decommissioned => "the validator was decommissioned; to let it return, delete fence.json",
         }

@@ -18,7 +18,7 @@ const FORMAT_FILE: &str = "format.json";
 const COPY_FILE: &str = "format-copy.json";
 
 /// The validator to which a data directory belongs.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     /// The hash of its chain's genesis.
     pub genesis_hash: Hash,

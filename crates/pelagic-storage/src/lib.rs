@@ -11,11 +11,14 @@
 //! | `fence.json` | only while no validator may use the directory; see [`Fence`] |
 //! | `transfer-v1.json` | the identifier of the move that filled the directory; see [`transfer`] |
 //!
+//! [`data_files`] has the name of every file.
+//!
 //! A process holds an exclusive lock on the directory for as long as it uses it.
 
 mod anchors;
 mod blobs;
 mod data_directory;
+pub mod data_files;
 mod erasure_record;
 mod error;
 mod fence;

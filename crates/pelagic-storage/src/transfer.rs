@@ -1,69 +1,97 @@
-//! Copies a whole data directory as a tar stream, and erases one.
+//! Copies a whole data directory, and its list of erased secrets, as a tar stream.
 
-use std::fs::{self, File};
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Component, Path};
 
+use pelagic_crypto::sha256::Sha256;
+use pelagic_types::bytes::{Bytes, Hash};
 use serde::{Deserialize, Serialize};
 use tar::{Archive, Builder, EntryType, Header};
-use walkdir::WalkDir;
+use zeroize::Zeroizing;
 
-use crate::fence::FENCE_FILE;
-use crate::files::{Disk, FileError, IoContext, allow_missing, encode_json, read_json_file, update_origin};
+use crate::data_files::list_data_files;
+use crate::erasure_record::ErasureRecord;
+use crate::files::{
+    BLOCK_SIZE, Disk, FileError, IoContext, allow_missing, encode_json, read_json_file, update_origin,
+};
 use crate::format::Format;
-use crate::secrets::{WRAPPED_SUFFIX, erase_file};
-use crate::{HISTORY_DIRECTORY, Owner};
+use crate::{BlobDirectory, HISTORY_DIRECTORY, Owner, RecordLocation, StorageError};
 
 /// The last entry of a stream, without which a truncated one would look complete.
 const TRANSFER_FILE: &str = "transfer-v1.json";
-const SUBDIRECTORIES: [&str; 4] = ["blobs", HISTORY_DIRECTORY, "rosters", "secrets"];
-/// How the names of the files beside those begin, including temporary ones and those of earlier releases.
-const FILE_PREFIXES: [&str; 8] =
-    [".nobackup", "CACHEDIR.TAG", "anchor.json", "format", "journal", "origin-v", "transfer-v", "upgrade-v"];
+const READ_SIZE: usize = 256 * BLOCK_SIZE;
 
-/// The content of [`TRANSFER_FILE`].
+/// The content of [`TRANSFER_FILE`]. Version 0.4.0 writes only `transfer_id`.
 #[derive(Serialize, Deserialize)]
 struct TransferRecord {
     transfer_id: u64,
+    /// The entries of the sender's list of erased secrets.
+    #[serde(default)]
+    erased_secrets: Vec<Hash>,
+    /// The sender's result of [`Self::compute_digest`].
+    digest: Option<Hash>,
 }
 
-/// Returns the files of the data directory `directory`, but for its fence. A subdirectory may be a link to another volume.
-///
-/// Fails if it has an entry that no validator creates, since the caller would send or erase that.
-pub fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
-    let walk = WalkDir::new(directory).follow_links(true).sort_by_file_name().into_iter();
-    let is_skipped = |name: &str| name.starts_with(FENCE_FILE) || name == "lost+found";
-    let mut paths = Vec::new();
-    for entry in walk.filter_entry(|entry| !is_skipped(&entry.file_name().to_string_lossy())) {
-        let entry = match entry {
-            // Only root may open `lost+found`, which the walk attempts before it applies the filter.
-            Err(error) if error.path().is_some_and(|path| path.ends_with("lost+found")) => continue,
-            entry => entry.map_err(io::Error::from).add_context("list", directory)?,
-        };
-        let name = entry.file_name().to_string_lossy();
-        let is_known = match entry.file_type().is_dir() {
-            true => SUBDIRECTORIES.contains(&&*name),
-            false => FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
-        };
-        if entry.depth() == 1 && !is_known {
-            let reason =
-                format!("{name:?} is no part of a validator's data; move it out of data_directory first");
-            return Err(FileError::invalid(directory, reason));
+impl TransferRecord {
+    /// Hashes the other fields, and the other files of `directory` as its disk has them.
+    fn compute_digest(&self, directory: &Path) -> Result<Hash, FileError> {
+        let mut hasher = Sha256::new().chain(encode_json(&(self.transfer_id, &self.erased_secrets)));
+        let mut buffer = Zeroizing::new(vec![0; READ_SIZE]);
+        for path in list_data_files(directory)?.into_iter().filter(|path| !path.ends_with(TRANSFER_FILE)) {
+            let name = path.strip_prefix(directory).expect("each file is below directory");
+            let digest = compute_file_digest(&path, &mut buffer)?;
+            hasher = hasher.chain(name.as_os_str().as_encoded_bytes()).chain([0]).chain(digest);
         }
-        paths.extend(entry.file_type().is_file().then(|| entry.into_path()));
+        Ok(Bytes(hasher.finalize()))
     }
-    Ok(paths)
 }
 
-/// Returns whether a secret in `directory` needs a key that no other host has.
-pub fn has_wrapped_secrets(directory: &Path) -> Result<bool, FileError> {
-    Ok(list_data_files(directory)?.iter().any(|path| path.to_string_lossy().ends_with(WRAPPED_SUFFIX)))
+/// Hashes the size of a file and its blocks that are not all zeros, since two file systems may differ in its holes.
+fn compute_file_digest(path: &Path, buffer: &mut [u8]) -> Result<[u8; 32], FileError> {
+    let file = Disk::REAL.open_for_reading(path)?;
+    file.evict_cached_blocks(0..0);
+    let (size, mut end) = (file.read_size()?, 0);
+    let mut hasher = Sha256::new().chain(size.to_be_bytes());
+    while let Some(offset) = file.find_data(end)?.filter(|offset| *offset < size) {
+        let start = offset - offset % BLOCK_SIZE as u64;
+        end = size.min(start + buffer.len() as u64);
+        let content = &mut buffer[..(end - start) as usize];
+        file.read_exact_at(content, start)?;
+        for (block, offset) in content.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
+            if block.iter().fold(0, |union, byte| union | byte) != 0 {
+                hasher = hasher.chain(offset.to_be_bytes()).chain(block);
+            }
+        }
+    }
+    Ok(hasher.finalize())
 }
 
-/// Returns the validator to which `directory` belongs, if it is a data directory.
-pub fn find_owner(directory: &Path) -> Result<Option<Owner>, FileError> {
-    Ok(Format::read_from(&Disk::REAL, directory)?.map(|format| format.owner))
+/// Returns the validator to which `directory` belongs. Fails if a release that knows no fence can open it.
+pub fn read_owner(directory: &Path) -> Result<Owner, StorageError> {
+    let format = Format::read_from(&Disk::REAL, directory)?;
+    let format = format.ok_or_else(|| StorageError::NotDataDirectory { path: directory.to_owned() })?;
+    if format.is_outdated() {
+        let reason = "it has the format of a release that ignores fence.json, so both hosts could run; move it after the \
+                      upgrade has converted it";
+        return Err(FileError::invalid(directory, reason).into());
+    }
+    Ok(format.owner)
+}
+
+/// Verifies the checksum of each secret of `directory`. A validator may be using it.
+pub fn verify_secrets(directory: &Path) -> Result<(), FileError> {
+    read_secrets(directory).map(drop)
+}
+
+fn read_secrets(directory: &Path) -> Result<BTreeMap<String, Zeroizing<Vec<u8>>>, FileError> {
+    let (files, mut secrets) = (BlobDirectory::new(&Disk::REAL, directory.join("secrets")), BTreeMap::new());
+    for name in allow_missing(files.list_blobs(""))?.unwrap_or_default() {
+        secrets.extend(files.read_blob(&name)?.map(|content| (name, Zeroizing::new(content))));
+    }
+    Ok(secrets)
 }
 
 /// Returns the bytes that the files of `directory` occupy, without their holes. A validator may be using it.
@@ -82,26 +110,53 @@ pub fn measure_free_space(directory: &Path) -> Result<u64, FileError> {
 
 /// Returns the `transfer_id` of the last stream that `directory` has received to its end.
 pub fn find_transfer_id(directory: &Path) -> Result<Option<u64>, FileError> {
-    let record = allow_missing(read_json_file(&directory.join(TRANSFER_FILE)))?;
-    Ok(record.map(|TransferRecord { transfer_id }| transfer_id))
+    let record = allow_missing(read_json_file::<TransferRecord>(&directory.join(TRANSFER_FILE)))?;
+    Ok(record.map(|record| record.transfer_id))
 }
 
-/// Writes the files of the locked `directory` to `output`.
-pub fn write_archive(directory: &Path, transfer_id: u64, output: impl Write) -> Result<(), FileError> {
+/// Writes the files of the locked `directory`, and the list of erased secrets at `locations`, to `output`.
+pub fn write_archive(
+    directory: &Path,
+    locations: Vec<RecordLocation>,
+    transfer_id: u64,
+    output: impl Write,
+) -> Result<(), StorageError> {
+    let erasures = ErasureRecord::read_from(&Disk::REAL, read_owner(directory)?, locations)?;
     let mut builder = Builder::new(output);
     for path in list_data_files(directory)?.into_iter().filter(|path| !path.ends_with(TRANSFER_FILE)) {
-        let name = path.strip_prefix(directory).expect("the walk stays below its root");
+        let name = path.strip_prefix(directory).expect("each file is below directory");
         builder.append_path_with_name(&path, name).add_context("send", &path)?;
     }
-    let (mut header, content) = (Header::new_gnu(), encode_json(&TransferRecord { transfer_id }));
+    let record = TransferRecord { transfer_id, erased_secrets: erasures.list_entries(), digest: None };
+    let content = encode_json(&TransferRecord { digest: Some(record.compute_digest(directory)?), ..record });
+    let mut header = Header::new_gnu();
     header.set_size(content.len() as u64);
     header.set_mode(0o644);
     builder.append_data(&mut header, TRANSFER_FILE, &content[..]).add_context("send", directory)?;
-    builder.into_inner().and_then(|mut output| output.flush()).add_context("send", directory)
+    Ok(builder.into_inner().and_then(|mut output| output.flush()).add_context("send", directory)?)
 }
 
-/// Durably stores the stream of [`write_archive`] in the locked and empty `directory`.
-pub fn read_archive(input: impl Read, directory: &Path) -> Result<(), FileError> {
+/// Durably stores the stream of [`write_archive`] in the locked and empty `directory`, and verifies what the disk then has.
+/// It adds the sender's erased secrets to the list at `locations`.
+pub fn read_archive(
+    input: impl Read,
+    directory: &Path,
+    locations: Vec<RecordLocation>,
+) -> Result<(), StorageError> {
+    unpack_files(input, directory)?;
+    let record: TransferRecord = read_json_file(&directory.join(TRANSFER_FILE))?;
+    if record.digest.is_some() && record.digest != Some(record.compute_digest(directory)?) {
+        let reason =
+            "the copy differs from the old host's files; check the channel, and both hosts' memory and disks";
+        return Err(FileError::invalid(directory, reason).into());
+    }
+    let mut erasures = ErasureRecord::read_from(&Disk::REAL, read_owner(directory)?, locations)?;
+    erasures.merge_received(&record.erased_secrets, &read_secrets(directory)?)?;
+    // The copy is the only one from now on.
+    Ok(update_origin(directory)?)
+}
+
+fn unpack_files(input: impl Read, directory: &Path) -> Result<(), FileError> {
     let mut archive = Archive::new(input);
     for entry in archive.entries().add_context("receive", directory)? {
         let mut entry = entry.add_context("receive", directory)?;
@@ -118,21 +173,8 @@ pub fn read_archive(input: impl Read, directory: &Path) -> Result<(), FileError>
         entry.unpack(&path).and_then(|_| File::open(&path)?.sync_all()).add_context("receive", &path)?;
         Disk::REAL.sync_parent_directory(&path)?;
         if name == Path::new(TRANSFER_FILE) {
-            // The copy is the only one from now on.
-            return update_origin(directory);
+            return Ok(());
         }
     }
     Err(FileError::invalid(directory, "the stream from the old host has ended early"))
-}
-
-/// Overwrites the secrets of the locked and fenced `directory`, and then deletes its other files.
-pub fn erase_data_files(directory: &Path) -> Result<(), FileError> {
-    let (secret_paths, other_paths): (Vec<_>, Vec<_>) =
-        list_data_files(directory)?.into_iter().partition(|path| path.starts_with(directory.join("secrets")));
-    secret_paths.iter().try_for_each(|path| erase_file(&Disk::REAL, path))?;
-    other_paths.iter().try_for_each(|path| fs::remove_file(path).add_context("delete", path))?;
-    // A file that returned after a power loss would join the next content.
-    let mut parents = Vec::from_iter(other_paths.iter().filter_map(|path| path.parent()));
-    parents.dedup();
-    parents.into_iter().try_for_each(|parent| Disk::REAL.sync_directory(parent))
 }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use pelagic_node::files::{DirectoryLock, Disk};
-use pelagic_node::{Fence, NodeConfig, erase_secrets, transfer};
+use pelagic_node::{Fence, NodeConfig, data_files};
 
 use crate::exit::print_notice;
 use crate::local_node::{ConfigArguments, check_directory_owner, fetch_status, stop_validator};
@@ -20,9 +19,9 @@ pub struct DecommissionArguments {
     /// Wait until the committee no longer needs this validator, instead of failing
     #[arg(long, conflicts_with = "force")]
     wait: bool,
-    /// Do not ask the validator. If the committee still needs it, this counts as a lost disk
+    /// Do not ask the validator. If the committee still needs this directory, that counts as a lost disk
     // It erases a validator that cannot report `can_delete_data`. It is off because that may destroy a share that a quorum
-    // needs. Use it only if the node no longer runs, and has left the committee (journal/design/migration.md).
+    // needs. Use it only for a stale copy, or a stopped node that has left the committee (journal/design/migration.md).
     #[arg(long)]
     force: bool,
 }
@@ -31,53 +30,64 @@ pub fn run_decommission(arguments: &DecommissionArguments) -> Result<()> {
     let config = arguments.config.load_config()?;
     let directory = &config.data_directory;
     check_directory_owner(directory)?;
-    let fence = Fence::read_from(directory)?;
+    let previous = Fence::read_from(directory)?;
     ensure!(
-        fence.is_some() || directory.join("format.json").exists(),
-        "{} is not a validator's data directory: it has no format.json",
+        previous.is_some() || ["format.json", "secrets"].iter().any(|name| directory.join(name).exists()),
+        "{} is not a validator's data directory: it has neither format.json nor secrets/",
         directory.display()
     );
-    transfer::list_data_files(directory)?;
-    match fence {
-        _ if arguments.force => {}
-        None => wait_for_retirement(&config, arguments.wait)?,
-        Some(fence @ Fence::Sending { .. }) => bail!("{}: {}", directory.display(), fence.describe_state()),
-        Some(_) => {}
-    }
+    data_files::list_data_files(directory)?;
+    let fence = match previous {
+        // Another host has the content. An interrupted erasure must still say so.
+        Some(fence @ (Fence::Moved | Fence::Receiving { .. })) => fence,
+        Some(fence @ Fence::Sending { .. }) if !arguments.force => {
+            bail!("{}: {}", directory.display(), fence.describe_state())
+        }
+        None if !arguments.force => {
+            wait_for_retirement(&config, arguments.wait).map(|()| Fence::Decommissioned)?
+        }
+        _ => Fence::Decommissioned,
+    };
     let _config_lock = arguments.config.lock_config()?;
-    ensure!(
-        Fence::read_from(directory)? == fence,
-        "another command has changed {}; run this one again",
-        directory.display()
-    );
-    if matches!(fence, None | Some(Fence::Decommissioned)) {
-        let _lock = erase_secrets(&config, stop_validator(&config, Fence::Decommissioned)?)?;
-        transfer::erase_data_files(directory)?;
-    } else {
-        // Another host uses these secrets. If the list of erased ones had them, a move to this host would lose them.
-        let _lock = stop_validator(&config, Fence::Moved)?;
-        transfer::erase_data_files(directory)?;
-        Fence::Decommissioned.write_to(directory)?;
+    let _lock = stop_validator(&config, previous, fence)?;
+    // A handoff may have reached the validator between its answer and its stop.
+    if fence == Fence::Decommissioned
+        && !arguments.force
+        && let Some(path) = data_files::find_key(directory)?
+    {
+        bail!(
+            "the committee may need {}; nothing was erased. Delete fence.json and start the validator, or pass --force",
+            path.display()
+        );
     }
+    data_files::erase_data_files(directory)?;
+    Fence::Decommissioned.write_to(directory)?;
     print_notice(&format!(
-        "Erased {}. Disable the validator's service. Keep {} confidential, or destroy it.",
+        "Erased {}. If the validator runs on no other directory, disable its service. Keep {} confidential, or destroy it.",
         directory.display(),
         config.identity_file.display()
     ));
+    if !config.wrapping_key_command.is_empty() {
+        print_notice(
+            "Its wrapping keys remain, because a copy of the directory needs the same ones. If the validator runs on none, \
+             destroy them with wrapping_key_command.",
+        );
+    }
     Ok(())
 }
 
-/// Returns once the validator reports `can_delete_data`.
+/// Returns once the validator that uses the data directory reports `can_delete_data`.
 fn wait_for_retirement(config: &NodeConfig, is_waiting: bool) -> Result<()> {
+    let directory_id = data_files::read_directory_id(&config.data_directory)?;
     let mut last_cause = String::new();
     loop {
         let cause = match fetch_status(config) {
-            Ok(status) if status["can_delete_data"] == true => {
-                if DirectoryLock::try_acquire(&Disk::REAL, &config.data_directory)?.is_none() {
-                    return Ok(());
-                }
-                format!("the validator is not running, and another one answers at {}", config.client_listen)
-            }
+            Ok(status) if status["data_directory_id"] != directory_id => format!(
+                "the node at {} does not use {}, or runs an earlier release",
+                config.client_listen,
+                config.data_directory.display()
+            ),
+            Ok(status) if status["can_delete_data"] == true => return Ok(()),
             Ok(status) if status["member_index"].is_number() => {
                 format!("the validator is a member in epoch {}", status["epoch"])
             }

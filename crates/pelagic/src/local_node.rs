@@ -83,13 +83,19 @@ pub fn check_directory_owner(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Fences the data directory, and locks it once the validator has stopped.
-pub fn stop_validator(config: &NodeConfig, fence: Fence) -> Result<DirectoryLock> {
+/// Replaces the `previous` fence of the data directory, and locks that directory once the validator has stopped.
+pub fn stop_validator(config: &NodeConfig, previous: Option<Fence>, fence: Fence) -> Result<DirectoryLock> {
     let (path, deadline) = (&config.data_directory, Instant::now() + STOP_TIMEOUT);
+    let check_fence = |expected| {
+        let is_unchanged = Fence::read_from(path)? == expected;
+        ensure!(is_unchanged, "another command has changed {}; run this one again", path.display());
+        Ok(())
+    };
+    check_fence(previous)?;
     fence.write_to(path)?;
     while Instant::now() < deadline {
         if let Some(lock) = DirectoryLock::try_acquire(&Disk::REAL, path)? {
-            return Ok(lock);
+            return check_fence(Some(fence)).map(|()| lock);
         }
         sleep(LOCK_POLL_INTERVAL);
     }

@@ -4,11 +4,14 @@
 //! | --- | --- | --- |
 //! | 1 | | Checks the host, fences its empty directory, and prints [`Reply::Ready`] |
 //! | 2 | Checks that reply, fences its directory, waits for the validator to stop, and sends the files | |
-//! | 3 | | Syncs them, removes its fence, and prints [`Reply::Stored`] |
+//! | 3 | | Syncs and verifies them, removes its fence, and prints [`Reply::Stored`] |
 //! | 4 | Erases its files | |
+//!
+//! Both fences hold the `transfer_id` that the new host has chosen, so a repeated command can reach no other host.
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Write, stdin, stdout};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -18,9 +21,12 @@ use pelagic_node::files::{
     DirectoryLock, Disk, create_private_directory, get_parent_directory, read_genesis_file,
 };
 use pelagic_node::identity_file::read_identity_file;
-use pelagic_node::{Fence, NodeConfig, StorageError, create_random_generator, transfer};
+use pelagic_node::{
+    Fence, NodeConfig, StorageError, create_random_generator, data_files, list_record_locations, transfer,
+};
 use pelagic_protocol::PeerId;
 use pelagic_protocol::types::bytes::Hash;
+use pelagic_storage::Owner;
 use serde::{Deserialize, Serialize};
 
 use crate::exit::print_notice;
@@ -33,10 +39,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Reply {
-    /// It awaits the files.
-    Ready { genesis_hash: Hash, transport_key: Option<PeerId>, free_size: u64 },
+    /// It awaits the files. Version 0.4.0 sends no `transfer_id`.
+    Ready { transfer_id: Option<u64>, genesis_hash: Hash, transport_key: Option<PeerId>, free_size: u64 },
     /// It has usable data. As the first reply, this repeats a confirmation that may have been lost.
-    Stored { transfer_id: Option<u64> },
+    Stored { transfer_id: Option<u64>, owner: Option<Owner> },
 }
 
 #[derive(Args)]
@@ -68,11 +74,18 @@ fn send_directory(config: &NodeConfig, command: &mut Command) -> Result<()> {
     let _lock = match Fence::read_from(directory)? {
         None => copy_directory(config, None, command)?,
         Some(Fence::Sending { transfer_id }) => copy_directory(config, Some(transfer_id), command)?,
-        Some(Fence::Moved) => stop_validator(config, Fence::Moved)?,
+        Some(Fence::Moved) => {
+            let _lock = stop_validator(config, Some(Fence::Moved), Fence::Moved)?;
+            data_files::erase_moved_files(directory)?;
+            print_notice(&format!(
+                "An earlier command has moved {}, so this one has contacted no host. Its files here are erased.",
+                directory.display()
+            ));
+            return Ok(());
+        }
         Some(fence) => bail!("{}: {}", directory.display(), fence.describe_state()),
     };
-    // The list of erased secrets omits these, which are still in use, and may move back.
-    transfer::erase_data_files(directory)?;
+    data_files::erase_moved_files(directory)?;
     print_notice(&format!(
         "Moved {}. Start the validator on the new host, and disable this host's service. Destroy this host's {}.",
         directory.display(),
@@ -81,25 +94,38 @@ fn send_directory(config: &NodeConfig, command: &mut Command) -> Result<()> {
     Ok(())
 }
 
-/// Runs steps 1 to 3. `transfer_id` is that of the earlier attempts, if there were any.
+/// Runs steps 1 to 3. `fenced_id` is the `transfer_id` of the earlier attempts, if there were any.
 fn copy_directory(
     config: &NodeConfig,
-    transfer_id: Option<u64>,
+    fenced_id: Option<u64>,
     command: &mut Command,
 ) -> Result<DirectoryLock> {
     let directory = &config.data_directory;
-    let owner =
-        transfer::find_owner(directory)?.ok_or(StorageError::NotDataDirectory { path: directory.clone() })?;
-    ensure!(
-        !transfer::has_wrapped_secrets(directory)?,
-        "the secrets are wrapped by keys of this host; set unwrap_secrets = true, and restart the validator first"
-    );
+    let (owner, locations) = (transfer::read_owner(directory)?, list_record_locations(config)?);
+    let previous = fenced_id.map(|transfer_id| Fence::Sending { transfer_id });
+    if let Some(path) = data_files::find_wrapped_secret(directory)? {
+        bail!(
+            "{} is wrapped by a key of this host; set unwrap_secrets = true, and restart the validator first. If that start \
+             has logged `ignoring a secret`, and no vault has its key, delete the file",
+            path.display()
+        );
+    }
+    // A running validator restores a corrupt secret from its memory, which a stop would lose.
+    transfer::verify_secrets(directory)?;
     let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn())
         .with_context(|| format!("cannot run {}", command.get_program().display()))?;
     let output = ProgressWriter::new(child.stdin.take().expect("it is piped"));
     let mut replies = BufReader::new(child.stdout.take().expect("it is piped"));
     let lock = match read_reply(&mut replies) {
-        Some(Reply::Ready { genesis_hash, transport_key, free_size }) => {
+        Some(Reply::Ready { transfer_id, genesis_hash, transport_key, free_size }) => {
+            let transfer_id =
+                transfer_id.context("the new host runs an earlier release; nothing was changed")?;
+            if let Some(fence) = previous.filter(|_| fenced_id != Some(transfer_id)) {
+                bail!(
+                    "an earlier attempt went to another directory, which may be able to run; nothing was changed. {}",
+                    fence.describe_state()
+                );
+            }
             let size = transfer::measure_allocated_size(directory)?;
             ensure!(
                 genesis_hash == owner.genesis_hash,
@@ -113,25 +139,24 @@ fn copy_directory(
                 size <= free_size,
                 "the data has {size} bytes, and the new host {free_size} free; nothing was changed"
             );
-            let transfer_id =
-                transfer_id.unwrap_or_else(|| u64::from_le_bytes(create_random_generator().generate_array()));
-            let lock = stop_validator(config, Fence::Sending { transfer_id })?;
-            let result = transfer::write_archive(directory, transfer_id, output);
+            let lock = stop_validator(config, previous, Fence::Sending { transfer_id })?;
+            let result = transfer::write_archive(directory, locations, transfer_id, output);
             let cause = result.err().map_or_else(String::new, |error| format!(" ({error})"));
             ensure!(
-                read_reply(&mut replies) == Some(Reply::Stored { transfer_id: Some(transfer_id) }),
+                read_reply(&mut replies)
+                    == Some(Reply::Stored { transfer_id: Some(transfer_id), owner: Some(owner) }),
                 "the new host has not confirmed the copy{cause}. This host keeps its data, but is fenced; run this command again"
             );
             Fence::Moved.write_to(directory)?;
             lock
         }
-        Some(Reply::Stored { transfer_id: stored_id }) => {
+        Some(Reply::Stored { transfer_id: stored_id, owner: stored_owner }) => {
             ensure!(
-                stored_id.is_some() && stored_id == transfer_id,
+                stored_id.is_some() && stored_id == fenced_id && stored_owner == Some(owner),
                 "the new host already has data, which is no copy of this directory; nothing was changed"
             );
             drop(output);
-            stop_validator(config, Fence::Moved)?
+            stop_validator(config, previous, Fence::Moved)?
         }
         None => bail!(
             "the new host is not ready, and nothing was changed; the command must run `pelagic migrate --receive` there"
@@ -160,35 +185,45 @@ fn receive_directory(config: &NodeConfig) -> Result<()> {
     create_private_directory(directory)?;
     check_directory_owner(directory)?;
     let lock = DirectoryLock::try_acquire(&Disk::REAL, directory)?;
-    match Fence::read_from(directory)? {
-        None if !transfer::list_data_files(directory)?.is_empty() => {
+    let fenced_id = match Fence::read_from(directory)? {
+        None if data_files::has_data(directory)? => {
+            transfer::verify_secrets(directory)?;
             // A killed process may not have synced the removal of the fence.
             Disk::REAL.sync_directory(directory)?;
-            return print_reply(&Reply::Stored { transfer_id: transfer::find_transfer_id(directory)? });
+            return confirm_storage(directory);
         }
         Some(fence @ Fence::Sending { .. }) => bail!("{}: {}", directory.display(), fence.describe_state()),
-        _ => ensure!(lock.is_some(), StorageError::Locked { path: directory.clone() }),
-    }
+        Some(Fence::Receiving { transfer_id }) => transfer_id,
+        _ => None,
+    };
+    ensure!(lock.is_some(), StorageError::Locked { path: directory.clone() });
     create_private_directory(&directory.join("secrets"))?;
     // The secrets arrive unwrapped.
     pelagic_node::check_host(&NodeConfig { unwrap_secrets: true, ..config.clone() })?;
     let genesis_hash = read_genesis_file(&config.genesis_file)?.hash;
     // Only the service can read an identity that is its credential.
     let transport_key = read_identity_file(&config.identity_file).ok().map(|keys| keys.derive_peer_id());
-    Fence::Receiving.write_to(directory)?;
-    transfer::erase_data_files(directory)?;
+    let transfer_id =
+        fenced_id.or_else(|| Some(u64::from_le_bytes(create_random_generator().generate_array())));
+    Fence::Receiving { transfer_id }.write_to(directory)?;
+    data_files::erase_data_files(directory)?;
     print_reply(&Reply::Ready {
+        transfer_id,
         genesis_hash,
         transport_key,
         free_size: transfer::measure_free_space(directory)?,
     })?;
-    if let Err(error) = transfer::read_archive(stdin().lock(), directory) {
-        transfer::erase_data_files(directory)?;
+    if let Err(error) = transfer::read_archive(stdin().lock(), directory, list_record_locations(config)?) {
+        data_files::erase_data_files(directory)?;
         return Err(error.into());
     }
-    let transfer_id = transfer::find_transfer_id(directory)?;
     Fence::remove_from(directory)?;
-    print_reply(&Reply::Stored { transfer_id })
+    confirm_storage(directory)
+}
+
+fn confirm_storage(directory: &Path) -> Result<()> {
+    let (transfer_id, owner) = (transfer::find_transfer_id(directory)?, transfer::read_owner(directory).ok());
+    print_reply(&Reply::Stored { transfer_id, owner })
 }
 
 /// Reports how much it has written.

@@ -31,6 +31,8 @@ const MEMBER_METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct ClientApiHost {
     pub(crate) driver: DriverHandle,
     pub(crate) directory: Arc<DataDirectory>,
+    /// Tells `pelagic decommission` which directory the status describes.
+    pub(crate) directory_id: String,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) heights: Arc<HeightLog>,
     pub(crate) genesis: Arc<Genesis>,
@@ -100,6 +102,7 @@ impl Host for ClientApiHost {
             status["finality_lag_ms"] = json!(diagnosis.finality_lag.as_millis());
             status["max_block_interval_ms"] = json!(diagnosis.max_block_interval.as_millis());
         }
+        status["data_directory_id"] = json!(self.directory_id);
         status["round_interval_ms"] = json!(self.genesis.schedule.round_interval.as_millis());
         if let Some(genesis_time_ms) = self
             .chain_clock

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
 use pelagic_protocol::{Genesis, IdentityKeys, check_anchor};
+use pelagic_storage::data_files::read_directory_id;
 use pelagic_storage::{DataDirectory, Owner};
 
 use crate::api::chain::ChainToken;
@@ -26,6 +27,7 @@ pub(super) struct LocalState {
     pub(super) owner: Owner,
     pub(super) file_limit: usize,
     pub(super) directory: Arc<DataDirectory>,
+    pub(super) directory_id: String,
 }
 
 impl LocalState {
@@ -46,7 +48,8 @@ impl LocalState {
         let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
         refuse_unerasable_storage(config)?;
         protect_secrets(config)?;
-        Ok(Self { keys, token, genesis, owner, file_limit, directory })
+        let directory_id = read_directory_id(&config.data_directory)?;
+        Ok(Self { keys, token, genesis, owner, file_limit, directory, directory_id })
     }
 }
 

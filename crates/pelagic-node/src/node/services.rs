@@ -182,6 +182,7 @@ impl<'a> Services<'a> {
         let host = ClientApiHost {
             driver: driver.clone(),
             directory: local.directory.clone(),
+            directory_id: local.directory_id.clone(),
             metrics: self.metrics.clone(),
             heights: self.heights.clone(),
             genesis: local.genesis.clone(),

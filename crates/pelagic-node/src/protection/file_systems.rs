@@ -6,7 +6,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{FsWord, IFlags, ioctl_getflags, major, minor};
+use rustix::fs::{
+    AtFlags, CWD, FsWord, IFlags, StatxAttributes, StatxFlags, ioctl_getflags, major, minor, statx,
+};
 
 use crate::files::{FileError, IoContext, TEMPORARY_SUFFIX, delete_file};
 use crate::{NodeConfig, NodeError};
@@ -59,6 +61,12 @@ pub(crate) fn refuse_unerasable_storage(config: &NodeConfig) -> Result<(), NodeE
 /// Returns the type of the file system of `path`, if a reboot or the replacement of a container discards it.
 pub(super) fn find_volatile_file_system(path: &Path) -> Result<Option<&'static str>, FileError> {
     Ok(find_name(&VOLATILE_FILE_SYSTEMS, read_magic(path)?))
+}
+
+/// Returns whether `path` is a mount point. Linux says so from version 5.8.
+pub(super) fn is_mount_point(path: &Path) -> Result<bool, FileError> {
+    let status = statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).map_err(io::Error::from);
+    Ok(status.add_context("read", path)?.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 fn describe_unerasable_storage(directory: &Path) -> Result<Option<String>, FileError> {

@@ -29,6 +29,7 @@ mod protection;
 mod readiness;
 mod relays;
 mod relocation;
+mod relocation_search;
 mod resizing;
 mod revived_shares;
 mod shares;

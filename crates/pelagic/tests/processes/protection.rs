@@ -98,6 +98,24 @@ fn backups_can_skip_the_data_directory_and_a_restored_one_causes_a_warning() {
 }
 
 #[test]
+fn backups_can_skip_the_target_of_linked_secrets() {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    let [link, volume] = ["data/secrets", "volume"].map(|name| network.locate_file(0, name));
+    fs::rename(&link, &volume).unwrap();
+    symlink(&volume, &link).unwrap();
+    network.start_nodes([0]);
+    network.wait_for_shares([0]);
+    network.kill_nodes([0]);
+    for option in ["--exclude-caches", "--exclude-tag=.nobackup"] {
+        let arguments = format!("--create --verbose {option} --file backup.tar validator-0");
+        let output = network.workspace.build_program_command("tar".as_ref(), &arguments).output().unwrap();
+        let names = String::from_utf8(output.stdout).unwrap();
+        assert!(names.contains("/identity.json") && !names.contains("share-"), "{names}");
+    }
+}
+
+#[test]
 fn validator_refuses_a_data_directory_on_tmpfs_unless_it_is_allowed() {
     let tmpfs_directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut network = Network::create(CURRENT_BINARY, 4, None);

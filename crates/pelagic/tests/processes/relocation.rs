@@ -5,7 +5,12 @@ use std::fs;
 use std::io::Read;
 use std::process::{Output, Stdio};
 
+use pelagic_node::{NodeConfig, list_record_locations, transfer};
+use pelagic_protocol::SecretStore;
+use pelagic_storage::{DataDirectory, Wrapping};
+
 use crate::handoff::{collect_secrets, find_secrets};
+use crate::protection::copy_directory;
 use crate::support::network::{
     CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
 };
@@ -145,6 +150,66 @@ fn share_survives_a_move_to_a_host_that_has_decommissioned_an_earlier_copy() {
     network.finalize_height(3);
 }
 
+#[test]
+fn decommissioning_of_a_stale_or_corrupt_copy_costs_no_share() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    network.kill_nodes([0, 3]);
+    let config = fs::read_to_string(network.workspace.join(OLD_CONFIG)).unwrap();
+    network.workspace.write_file("validator-0/copy.toml", config + "data_directory = 'copy'\n");
+    let (share_path, mut secrets) = (network.list_files(0, "secrets", "share-").remove(0), BTreeMap::new());
+    collect_secrets(&network.nodes[..1], &mut secrets);
+    let copy = network.locate_file(0, "copy");
+    let floor_name = network.list_files(0, "secrets", "floor-")[0].file_name().unwrap().to_owned();
+    for is_corrupt in [false, true] {
+        copy_directory(&network, "data", "copy");
+        if is_corrupt {
+            fs::write(copy.join("secrets").join(&floor_name), "corrupt").unwrap();
+            ["format.json", "format-copy.json"]
+                .iter()
+                .for_each(|name| fs::remove_file(copy.join(name)).unwrap());
+        }
+        network.workspace.expect_success("decommission --force --config validator-0/copy.toml");
+        assert_eq!(find_secrets(&copy, &secrets), [].into());
+        fs::remove_dir_all(&copy).unwrap();
+    }
+    network.start_nodes([0]);
+    network.finalize_height(2);
+    assert!(share_path.exists());
+}
+
+/// Version 0.4.0 could list a needed share, when it decommissioned a copy.
+#[test]
+fn move_fails_while_only_the_new_host_lists_the_share_as_erased() {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    let config = prepare_new_host(&network).load_config();
+    copy_directory(&network, "data", "../new-host/data");
+    let owner = transfer::read_owner(&config.data_directory).unwrap();
+    let directory = DataDirectory::open(&config.data_directory, owner).unwrap();
+    directory.open_secrets(owner, list_record_locations(&config).unwrap(), Wrapping::Disabled).unwrap();
+    directory.read_secrets().unwrap().iter().for_each(|(name, _)| directory.erase_secret(name).unwrap());
+    drop(directory);
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"), "and the old host does not");
+    for name in ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"] {
+        fs::remove_file(network.workspace.join("new-host").join(name)).unwrap();
+    }
+    assert!(run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive").status.success());
+}
+
+#[test]
+fn move_ignores_a_leftover_probe_and_leaves_a_format_that_stops_earlier_releases() {
+    let network = Network::start(4);
+    let new_node = prepare_new_host(&network);
+    fs::create_dir_all(new_node.data_directory.join("secrets")).unwrap();
+    fs::write(new_node.data_directory.join("secrets/probe.tmp"), "").unwrap();
+    assert!(run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive").status.success());
+    assert!(transfer::read_owner(&network.nodes[0].data_directory).is_ok());
+    let output = run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "false");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has contacted no host"), "{output:?}");
+}
+
 /// After a connection is lost without a reset, its receiver keeps the lock of an incomplete copy.
 #[test]
 fn hung_receiver_is_not_taken_for_a_complete_copy() {
@@ -195,6 +260,13 @@ fn leaver_of_a_submitted_roster_is_decommissioned_only_once_it_has_retired() {
         1,
         "the validator is a member in epoch 0; nothing was erased",
     );
+    // The joiner answers at the member's port, and no committee lists it.
+    let joiner = &network.nodes[4];
+    joiner.wait_for_status("can delete its data", TIMEOUT, |status| status["can_delete_data"] == true);
+    let config =
+        NodeConfig { client_listen: joiner.load_config().client_listen, ..network.nodes[0].load_config() };
+    network.workspace.write_file("validator-0/other.toml", config.encode_toml());
+    network.workspace.expect_failure("decommission --config validator-0/other.toml", 1, "does not use");
     let mut waiting = network.workspace.spawn_command(&format!("{decommission} --wait"), "decommission.log");
     waiting.wait_for_output("Waiting");
 

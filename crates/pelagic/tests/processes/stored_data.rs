@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use pelagic_devnet::clock::get_unix_time;
+use pelagic_node::files::read_json_file;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -70,6 +71,23 @@ fn audits_and_resumes_the_devnet_of_every_release() {
         let options = format!("--anchor devnet/anchor.json --data-directory {DATA_DIRECTORY}");
         workspace.expect_success(&format!("verify-transcript {options} {certificate}"));
     }
+}
+
+#[test]
+fn directory_of_every_release_can_be_decommissioned_and_only_a_converted_one_can_move() {
+    let mut refusal_count = 0;
+    for archive in list_archives() {
+        let workspace = unpack_archive(&archive);
+        let config = format!("--config {DATA_DIRECTORY}/../node.toml");
+        let format: Value = read_json_file(&workspace.join(DATA_DIRECTORY).join("format.json")).unwrap();
+        if format["version"].as_u64() < Some(6) {
+            workspace.expect_failure(&format!("migrate {config} -- true"), 1, "ignores fence.json");
+            refusal_count += 1;
+        }
+        workspace.expect_success(&format!("decommission --force {config}"));
+        assert_eq!(fs::read_dir(workspace.join(DATA_DIRECTORY).join("secrets")).unwrap().count(), 0);
+    }
+    assert!(refusal_count >= 3);
 }
 
 #[test]

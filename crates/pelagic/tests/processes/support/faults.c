@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,6 +19,8 @@
 enum fault {
     // A read whose result contains MARKER fails with EIO. Overwriting the marker ends the fault.
     BAD_SECTOR,
+    // The process is killed at the CRASH_STEP-th of its calls of fsync, fdatasync, rename and unlink.
+    CRASH,
     // Each fsync of the file that the trigger links to fails with EIO.
     FAILED_SYNC,
     // No open of a path that ends with the trigger's link target returns. No read returns while that target,
@@ -117,6 +120,23 @@ static void delay_start(const char *function_name) {
         continue;
 }
 
+static void count_step(void) {
+    static long step_count;
+    const char *crash_step = getenv("CRASH_STEP");
+    if (is_selected(CRASH) && crash_step != NULL && ++step_count == strtol(crash_step, NULL, 0))
+        (void)raise(SIGKILL);
+}
+
+int rename(const char *source, const char *target) {
+    count_step();
+    return renameat(AT_FDCWD, source, AT_FDCWD, target);
+}
+
+int unlink(const char *path) {
+    count_step();
+    return unlinkat(AT_FDCWD, path, 0);
+}
+
 int open64(const char *path, int flags, ...) {
     va_list arguments;
     va_start(arguments, flags);
@@ -148,6 +168,7 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t offset
 }
 
 int fdatasync(int descriptor) {
+    count_step();
     hang_sync(descriptor, RECORD_FILE);
     if (is_triggered(SLOW_SYNC))
         sleep(SYNC_DELAY_SECONDS);
@@ -155,6 +176,7 @@ int fdatasync(int descriptor) {
 }
 
 int fsync(int descriptor) {
+    count_step();
     hang_sync(descriptor, "/rosters/");
     hang_sync(descriptor, "/pelagic-next");
     struct stat target;

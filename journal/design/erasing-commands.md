@@ -1,0 +1,36 @@
+# What `decommission` and `migrate` may erase
+
+## Problem
+
+Bugs 128, 129, 131 and 132 have one cause: a command acted on a claim that was stale, or about something else. The [first repair](../bugs/migration-erased-what-was-needed.md) had exempted fenced directories from the list of erased secrets, and so had missed every unfenced copy.
+
+## Rules
+
+1. The list of erased secrets and the vault belong to the validator. Only the protocol changes them, once a secret is obsolete. A command touches one directory's files.
+2. A command erases only names that a validator creates.
+3. It erases on evidence that is recent and names this directory: a quorum's answers, or a receiver that has verified its copy and has this fence's `transfer_id` and owner.
+
+## Options
+
+Only the chosen ones were built.
+
+| question | option | result |
+| --- | --- | --- |
+| The list | The running node removes its live secrets from it | Rejected: a stopped node cannot, and a start cannot tell this from a restored backup |
+| | List only if `origin-v1.json` shows an original | Rejected: after `cp -a` to a new disk, the stale directory is the original |
+| | No command lists | Chosen. A share of a forcibly erased directory is then like that of a lost disk |
+| Wrapping keys | Destroy them | Rejected: a copy has the same ids. A stopped live directory would lose its share |
+| | A start rewraps a copy under new ids | Rejected: a copy that has not started yet still shares them |
+| | Leave them, and say so | Chosen. A retired node has only the key of its floor. After `--force`, a share stays recoverable from a backup plus the vault, until the operator or the next erasure destroys its key |
+| A second target | A third message, before which the receiver stays fenced | Rejected: losing it leaves no host able to run, and the first target still keeps a share |
+| | The receiver names itself in the sender's fence | Chosen. A dead target needs the operator to delete the fence, which no protocol can avoid |
+| Verification | Each file's own checksum | Not enough: it misses a dropped file, and the history has no cheap one |
+| | A digest, read back from the disk | Chosen. It skips blocks of zeros, so holes cost nothing, and may differ between the hosts |
+
+## Search
+
+`relocation_search.rs` kills the sender, the receiver, and the erasure of a copy at each of their calls of `fsync`, `fdatasync`, `rename` and `unlink`. Seeded actions on three hosts follow: moves over four kinds of channel with further kills, decommissionings, abandoned moves and handoffs. After each, the share must exist, at most one host may start, and that one must have the whole list. It simulates no power loss.
+
+## Remaining
+
+A copy that shares a linked `secrets/` and has never been started leaves no trace, so erasing the original before that start erases both.
