@@ -24,10 +24,10 @@ function falsifyHex(value: string, seed: number): string {
   return value.slice(0, digitIndex) + digit + value.slice(digitIndex + 1);
 }
 
-/** Falsifies the reply to the selected request with `requestIndex`, and forwards all others. */
+/** Falsifies the reply to the selected request with `requestIndex`, or makes it null, and forwards all others. */
 export function createFalseReply(
   requestIndex: number,
-  seed: number,
+  seed: number | "null",
   isSelected: (request: RpcRequest) => boolean = () => true,
 ): Behavior & { hasFalsified: () => boolean } {
   let requestCount = 0;
@@ -35,7 +35,10 @@ export function createFalseReply(
     if (!isSelected(exchange.request) || requestCount++ !== requestIndex)
       return forwardRequest(exchange);
     const reply = await exchange.callBackend();
-    sendJson(exchange.response, { ...reply, result: falsifyResult(reply.result, seed) });
+    sendJson(exchange.response, {
+      ...reply,
+      result: seed === "null" ? null : falsifyResult(reply.result, seed),
+    });
   };
   return Object.assign(behavior, { hasFalsified: () => requestCount > requestIndex });
 }

@@ -21,7 +21,6 @@ let certifiedHeight = 0;
 const getBlock = (height: number) =>
   height > 0 ? { height, block_hash: getHash(height).slice(2) } : undefined;
 const certificates: CertificateSource = {
-  getNewest: () => getBlock(certifiedHeight),
   findHighest: async (maxHeight) => getBlock(Math.min(certifiedHeight, maxHeight)),
 };
 const finalizer = new Finalizer(node.engine, certificates, true);

@@ -5,7 +5,7 @@
  * disk need no handling of their own. Between two of them, each new head that descends from the
  * last one's final block is sent at once.
  */
-import { Problem, type ProblemCode } from "../problem.ts";
+import { Problem } from "../problem.ts";
 import { Wakeup } from "../wakeup.ts";
 import { BlockSender } from "./block-sender.ts";
 import type { Chain, Confirmations, Header } from "./chain.ts";
@@ -28,12 +28,6 @@ export const STALL_TIMEOUT_MS = 30_000;
 const PENDING_INTERVAL_MS = 1000;
 /** The interval while blocks wait above the window. */
 const BACKLOG_INTERVAL_MS = 50;
-/** One wrong reply in the cache of headers can cause each of these. */
-const HEADER_PROBLEM_CODES: readonly ProblemCode[] = [
-  "chain_diverged",
-  "round_mismatch",
-  "finality_stalled",
-];
 
 export interface Heights {
   readonly chainHeight: number;
@@ -64,8 +58,6 @@ export class BlockSubmitter {
   #lagStartMs: number | undefined;
   /** The last block that was submitted at the height above the final one, and since when. */
   #awaited: { readonly hash: string; readonly startMs: number } | undefined;
-  /** The message of the last problem for which the headers were read again. */
-  #recheckedProblem: string | undefined;
 
   constructor(
     chain: Chain,
@@ -109,17 +101,8 @@ export class BlockSubmitter {
   }
 
   /** Runs a reconciliation. Calls `onHeights` as soon as they are known, even if it then throws. */
-  async submitMissingBlocks(onHeights?: (heights: Heights) => void): Promise<void> {
-    try {
-      await this.#reconcileSides(onHeights);
-    } catch (error) {
-      const { code, message } = Problem.fromError(error);
-      if (HEADER_PROBLEM_CODES.includes(code) && message !== this.#recheckedProblem) {
-        this.#recheckedProblem = message;
-        this.#chain.discardHeaders();
-      }
-      throw error;
-    }
+  submitMissingBlocks(onHeights?: (heights: Heights) => void): Promise<void> {
+    return this.#chain.runWithRecheck(() => this.#reconcileSides(onHeights));
   }
 
   async #reconcileSides(onHeights?: (heights: Heights) => void): Promise<void> {

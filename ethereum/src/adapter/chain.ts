@@ -7,7 +7,7 @@
  */
 import { LRUCache } from "lru-cache";
 import type { Hash, PublicClient } from "viem";
-import { Problem } from "../problem.ts";
+import { Problem, type ProblemCode } from "../problem.ts";
 import type { Block } from "./validator-client.ts";
 
 /** How many headers one search for an ancestor fetches, so that its caller's inputs stay current. */
@@ -17,6 +17,12 @@ const [MIN_BATCH_SIZE, MAX_BATCH_SIZE] = [2, 64];
 const HEADER_CACHE_SIZE = 16_384;
 const SEGMENT_LENGTH = 1024;
 const SEGMENT_CACHE_SIZE = 131_072;
+/** One wrong reply in the cache of headers can cause each of these. */
+const HEADER_PROBLEM_CODES: readonly ProblemCode[] = [
+  "chain_diverged",
+  "round_mismatch",
+  "finality_stalled",
+];
 
 /** How many blocks must be built on a block before it is submitted, or a JSON-RPC block tag. */
 export type Confirmations = number | "safe" | "finalized";
@@ -51,11 +57,14 @@ export class Chain {
   readonly #rpc: PublicClient;
   /** By hash. A step that fails leaves what it has fetched for the next. */
   readonly #headers = new LRUCache<string, Header>({ max: HEADER_CACHE_SIZE });
+  /** By hash, the headers whose hash the chain node has verified. They need no second read. */
+  readonly #verifiedHeaders = new LRUCache<string, Header>({ max: HEADER_CACHE_SIZE });
   /** By the hash of a block at a multiple of `SEGMENT_LENGTH`, its ancestor at the preceding one. */
   readonly #segmentStarts = new LRUCache<string, Header>({ max: SEGMENT_CACHE_SIZE });
   /** By query. Concurrent searches share these. */
   readonly #pendingRequests = new Map<string, Promise<Header>>();
   #batchSize = MIN_BATCH_SIZE;
+  #recheckedMessage: string | undefined;
 
   constructor(rpc: PublicClient) {
     this.#rpc = rpc;
@@ -68,16 +77,23 @@ export class Chain {
     return this.limitHeight(head, Math.max(head.height - confirmations, 0));
   }
 
-  /** Caches `header`, which the chain node has vouched for, and returns it. */
-  recordHeader(header: Header): Header {
-    this.#headers.set(header.block_hash, header);
-    return header;
+  recordVerifiedHeader(header: Header): void {
+    this.#verifiedHeaders.set(header.block_hash, header);
   }
 
-  /** Makes later searches read every header again. */
-  discardHeaders(): void {
-    this.#headers.clear();
-    this.#segmentStarts.clear();
+  /** Runs `step`. After a new problem that a wrong header can cause, later steps read every header again. */
+  async runWithRecheck<Result>(step: () => Promise<Result>): Promise<Result> {
+    try {
+      return await step();
+    } catch (error) {
+      const { code, message } = Problem.fromError(error);
+      if (HEADER_PROBLEM_CODES.includes(code) && message !== this.#recheckedMessage) {
+        this.#recheckedMessage = message;
+        this.#headers.clear();
+        this.#segmentStarts.clear();
+      }
+      throw error;
+    }
   }
 
   async fetchLatestHeight(): Promise<number> {
@@ -97,7 +113,7 @@ export class Chain {
         header = segmentStart;
         continue;
       }
-      if (!this.#headers.has(header.parent_hash)) {
+      if (!this.#getCachedHeader(header.parent_hash)) {
         if (remainingCount === 0) {
           throw new Problem(
             "headers_loading",
@@ -148,7 +164,9 @@ export class Chain {
   }
 
   async getBlockByHash(hash: string): Promise<Header> {
-    return this.#headers.get(hash) ?? this.#shareRequest(`0x${hash}`, { blockHash: `0x${hash}` });
+    return (
+      this.#getCachedHeader(hash) ?? this.#shareRequest(`0x${hash}`, { blockHash: `0x${hash}` })
+    );
   }
 
   /** Requests the `count` heights below `child` at once. Returns whether all are its ancestors. */
@@ -168,6 +186,10 @@ export class Chain {
     return isLinked;
   }
 
+  #getCachedHeader(hash: string): Header | undefined {
+    return this.#verifiedHeaders.get(hash) ?? this.#headers.get(hash);
+  }
+
   #shareRequest(key: string, query: Query): Promise<Header> {
     const request =
       this.#pendingRequests.get(key) ??
@@ -177,6 +199,8 @@ export class Chain {
   }
 
   async #fetchHeader(query: Query): Promise<Header> {
-    return this.recordHeader(convertHeader(await this.#rpc.getBlock(query)));
+    const header = convertHeader(await this.#rpc.getBlock(query));
+    this.#headers.set(header.block_hash, header);
+    return header;
   }
 }

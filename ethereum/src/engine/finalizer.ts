@@ -7,18 +7,26 @@
  *
  * Invariants:
  * - An own update names the head that the node has, so it moves none.
+ * - The lock is held until the node has answered an update, however late, so none overtakes another.
  * - `finalized` only rises, and only to a certified ancestor of the head.
  * - A consensus client's head that is known to contradict a certificate does not reach the node.
  */
 import pLimit from "p-limit";
-import { type Hash, zeroHash } from "viem";
+import { type Hash, withTimeout, zeroHash } from "viem";
 import type { Header } from "../adapter/chain.ts";
 import { createDivergenceProblem } from "../adapter/divergence.ts";
 import { Problem } from "../problem.ts";
+import { readConfirmed } from "../rpc.ts";
 import type { CertifiedBlock, CertifiedBlocks } from "./certified-blocks.ts";
-import type { EngineClient, ForkChoice, ForkChoiceResult } from "./engine-client.ts";
+import {
+  ENGINE_TIMEOUT_MS,
+  type EngineClient,
+  type ForkChoice,
+  type ForkChoiceResult,
+  ignoreAbsence,
+} from "./engine-client.ts";
 
-export type CertificateSource = Pick<CertifiedBlocks, "getNewest" | "findHighest">;
+export type CertificateSource = Pick<CertifiedBlocks, "findHighest">;
 
 export interface FinalityStatus {
   /** The height of the node's `finalized` tag, or -1. */
@@ -34,6 +42,8 @@ export class Finalizer {
   readonly #runExclusively = pLimit(1);
   /** The consensus client's last update. A new object stands for each one. */
   #lastUpdate: { readonly headHash: string; isValid: boolean } | undefined;
+  /** The last `finalized` block that was sent, or read twice. */
+  #expectedFinal: CertifiedBlock | undefined;
 
   constructor(engine: EngineClient, certificates: CertificateSource, hasProxy: boolean) {
     this.#engine = engine;
@@ -42,22 +52,28 @@ export class Finalizer {
   }
 
   /** Raises `finalized` to the head's highest certified ancestor. */
-  async advanceFinality(): Promise<FinalityStatus> {
-    const [engine, lastUpdate] = [this.#engine, await this.#runExclusively(() => this.#lastUpdate)];
-    const finalizedHeight = (await engine.getTaggedBlock("finalized"))?.height ?? -1;
-    const unchanged = { finalizedHeight, isInterrupted: false };
-    if (finalizedHeight >= (this.#certificates.getNewest()?.height ?? -1)) return unchanged;
-    const [head, safe] = await Promise.all([
+  advanceFinality(): Promise<FinalityStatus> {
+    return this.#engine.chain.runWithRecheck(() => this.#advanceToCertificate());
+  }
+
+  async #advanceToCertificate(): Promise<FinalityStatus> {
+    const engine = this.#engine;
+    const lastUpdate = await this.#runWithTimeout(async () => this.#lastUpdate);
+    const [head, safe, finalized] = await Promise.all([
       engine.chain.getHead(0),
       engine.getTaggedBlock("safe"),
+      engine.getTaggedBlock("finalized"),
     ]);
     const final = await this.#certificates.findHighest(head.height);
-    if (final === undefined || final.height <= finalizedHeight) return unchanged;
+    const finalizedHeight = finalized?.height ?? -1;
+    const unchanged = { finalizedHeight, isInterrupted: false };
+    if (final === undefined) return unchanged;
     await this.#checkAncestor(head, final);
+    if (finalized?.block_hash === final.block_hash) return unchanged;
     const choice = await this.#createForkChoice(head, safe, final);
 
-    return this.#runExclusively(async () => {
-      const latest = await engine.chain.getHead(0);
+    return this.#runWithTimeout(async () => {
+      const [latest, present] = await Promise.all([engine.chain.getHead(0), this.#readFinalized()]);
       if (this.#lastUpdate !== lastUpdate || latest.block_hash !== head.block_hash)
         return { finalizedHeight, isInterrupted: true };
       if (this.#hasProxy && lastUpdate?.headHash !== head.block_hash) {
@@ -66,12 +82,46 @@ export class Finalizer {
         throw new Problem(
           "engine_bypassed",
           `no consensus client has set the head 0x${head.block_hash} through --engine-listen since ` +
-            `this process started, so height ${final.height} is not finalized`,
+            `this process started, so the finalized tag has height ${finalizedHeight}, and the ` +
+            `certificates reach height ${final.height} of that chain`,
         );
       }
+      if (present && present.height > final.height) return unchanged;
+      this.#expectedFinal = final;
       await engine.updateForkChoice(choice);
       return { finalizedHeight: final.height, isInterrupted: false };
     });
+  }
+
+  /** Runs `step` under the lock. A timeout ends only the caller's wait, and does not release the lock. */
+  #runWithTimeout<Result>(step: () => Promise<Result>): Promise<Result> {
+    const message = `the node has not answered an update within ${ENGINE_TIMEOUT_MS} ms, and later ones wait for it`;
+    const options = {
+      timeout: ENGINE_TIMEOUT_MS,
+      errorInstance: new Problem("engine_failed", message),
+    };
+    return withTimeout(() => this.#runExclusively(step), options);
+  }
+
+  /**
+   * Returns the node's `finalized` block, under the lock. An unexpected one is read again, since it
+   * could lower the tag. After a crash it can be above the node's head, and is then void.
+   */
+  async #readFinalized(): Promise<Header | undefined> {
+    const [engine, expected] = [this.#engine, this.#expectedFinal];
+    const readValidBlock = async (): Promise<Header | undefined> => {
+      const [finalized, latest] = await Promise.all([
+        engine.getTaggedBlock("finalized"),
+        engine.chain.getHead(0),
+      ]);
+      return finalized && finalized.height <= latest.height ? finalized : undefined;
+    };
+    const block = await readValidBlock();
+    if (block && block.block_hash === expected?.block_hash && block.height === expected.height)
+      return block;
+    const confirmed = await readConfirmed("the finalized tag", readValidBlock);
+    this.#expectedFinal = confirmed;
+    return confirmed;
   }
 
   /**
@@ -84,7 +134,9 @@ export class Finalizer {
     sendUpdate: (choice: ForkChoice) => Promise<ForkChoiceResult | undefined>,
   ): Promise<boolean> {
     return this.#runExclusively(async () => {
-      const choice = await this.#amendForkChoice(requested);
+      const choice = await this.#engine.chain.runWithRecheck(() =>
+        this.#amendForkChoice(requested),
+      );
       if (choice === undefined) return false;
       const update = { headHash: choice.headBlockHash.slice(2).toLowerCase(), isValid: false };
       this.#lastUpdate = update;
@@ -98,29 +150,33 @@ export class Finalizer {
     const [head, safe, finalized] = await Promise.all([
       engine.findBlock(requested.headBlockHash),
       requested.safeBlockHash === zeroHash ? undefined : engine.findBlock(requested.safeBlockHash),
-      engine.getTaggedBlock("finalized"),
+      this.#readFinalized(),
     ]);
     if (head && finalized && head.height < finalized.height) {
       await this.#checkAncestor(head, await engine.chain.getBlockByHeight(head.height));
       return undefined;
     }
-    const newest = this.#certificates.getNewest();
-    const isNewer =
-      head && newest && newest.height <= head.height && newest.height > (finalized?.height ?? -1);
-    const final = isNewer ? newest : finalized;
+    // A relay's failure must not stop the node, so the tag then stays. `advanceFinality` reports it.
+    const certified =
+      head && (await this.#certificates.findHighest(head.height).catch(() => undefined));
+    const final =
+      certified && certified.height >= (finalized?.height ?? -1) ? certified : finalized;
+    this.#expectedFinal = final;
     if (head && final) {
       try {
         await this.#checkAncestor(head, final);
+        // The node's own tag may be one that a bypassing client has set.
+        if (certified && certified !== final) await this.#checkAncestor(head, certified);
         return await this.#createForkChoice(head, safe, final);
       } catch (error) {
-        if (Problem.fromError(error).code === "chain_diverged") throw error;
+        if (Problem.fromError(error).code !== "headers_loading") ignoreAbsence(error);
       }
     }
-    // Without the head's ancestors, only the node can check them.
-    const hash = formatHash(finalized);
+    // Without the head's ancestors, only the node can check that `final` is one of them.
+    const hash = formatHash(final);
     return {
       ...requested,
-      safeBlockHash: finalized ? hash : requested.safeBlockHash,
+      safeBlockHash: final ? hash : requested.safeBlockHash,
       finalizedBlockHash: hash,
     };
   }

@@ -9,7 +9,7 @@ import type { ListenAddress } from "../options.ts";
 import { describeError, Problem } from "../problem.ts";
 import { isHeader } from "../rpc-results.ts";
 import type { Service } from "../service.ts";
-import { ENGINE_TIMEOUT_MS, type EngineClient, type ForkChoice } from "./engine-client.ts";
+import type { EngineClient, ForkChoice } from "./engine-client.ts";
 import type { Finalizer } from "./finalizer.ts";
 
 /** Geth's limit on the Engine API. */
@@ -94,9 +94,8 @@ export class EngineProxy {
     }
     const isSent = await this.#finalizer.relayUpdate(requested, async (choice) => {
       const body = JSON.stringify({ ...call, params: [choice, ...otherParameters] });
-      // The lock must outlast the node's work, so a client's disconnection does not abort this.
-      const signal = AbortSignal.timeout(ENGINE_TIMEOUT_MS);
-      return Object(await this.#forwardRequest(body, reply, signal));
+      // The lock must outlast the node's work, so no disconnection or timeout aborts this.
+      return Object(await this.#forwardRequest(body, reply));
     });
     if (isSent) return;
     const payloadStatus = {
@@ -110,14 +109,15 @@ export class EngineProxy {
   /** Some nodes serve a block by hash only once it is canonical, which is too late to check its ancestors. */
   #recordPayload({ method, params }: RpcCall, result: unknown): void {
     if (!String(method).startsWith(PAYLOAD_METHOD)) return;
-    if (!["VALID", "ACCEPTED"].includes(Object(result).status)) return;
+    // The node has verified the block's hash before each of these.
+    if (!["VALID", "ACCEPTED", "SYNCING"].includes(Object(result).status)) return;
     const { blockNumber, timestamp, blockHash, parentHash } = Object(Object(params)[0]);
     const fields = { number: blockNumber, timestamp, hash: blockHash, parentHash };
-    if (isHeader(fields)) this.#engine.chain.recordHeader(convertHeader(fields));
+    if (isHeader(fields)) this.#engine.chain.recordVerifiedHeader(convertHeader(fields));
   }
 
   /** Sends the node's response as `reply`, and returns its `result`. */
-  async #forwardRequest(body: BodyInit, reply: Reply, signal: AbortSignal): Promise<unknown> {
+  async #forwardRequest(body: BodyInit, reply: Reply, signal?: AbortSignal): Promise<unknown> {
     const response = await this.#engine.sendRequest(body, signal);
     const content = Buffer.from(await response.arrayBuffer());
     reply.status(response.status).type("json").send(content);

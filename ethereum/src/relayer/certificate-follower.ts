@@ -17,6 +17,11 @@ export class CertificateFollower {
   /** When each certificate of the last `MAX_LAG_MS` arrived, oldest first. */
   readonly #recentArrivalsMs: number[] = [];
 
+  /** Calls `listener` with each certificate that becomes the newest. */
+  addListener(listener: (certificate: FinalCertificate) => void): void {
+    this.#events.on("certificate", listener);
+  }
+
   async followChain(client: PelagicClient): Promise<void> {
     for (;;) await this.#followUntilBehind(client);
   }
@@ -35,7 +40,7 @@ export class CertificateFollower {
       isFirst = false;
       this.#newest = certificate;
       this.#arrivalTimeMs = performance.now();
-      this.#events.emit("certificate");
+      this.#events.emit("certificate", certificate);
     }
   }
 

@@ -1,0 +1,239 @@
+/** The Engine API proxy before a mock node that applies every update, so that each wrong one shows. */
+import assert from "node:assert/strict";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import type { PelagicClient } from "pelagic-client";
+import { type Hash, numberToHex, zeroHash } from "viem";
+import { waitUntil } from "../../clients/test-support/helpers.ts";
+import { sendJson, startServer } from "../../clients/test-support/mock-server.ts";
+import { listIntegers } from "../../clients/test-support/test-chain.ts";
+import { Endpoint } from "../src/endpoint.ts";
+import { CertifiedBlocks } from "../src/engine/certified-blocks.ts";
+import { EngineClient, type ForkChoice } from "../src/engine/engine-client.ts";
+import { Finalizer } from "../src/engine/finalizer.ts";
+import { EngineProxy } from "../src/engine/proxy.ts";
+import { Service } from "../src/service.ts";
+import { ConsensusClient } from "../test-support/engine-node.ts";
+import { createFalseReply, FALSIFICATION_COUNT } from "../test-support/false-replies.ts";
+import { computeBlockHash } from "../test-support/mock-chain.ts";
+import {
+  createErrorReply,
+  FAULTS,
+  forwardRequest,
+  type RpcRequest,
+  startProvider,
+} from "../test-support/provider.ts";
+
+const SECRET = new Uint8Array(32);
+const getHash = (height: number, forkHeight = 0): Hash =>
+  `0x${computeBlockHash(height, forkHeight)}`;
+const isUpdate = ({ method }: RpcRequest): boolean => method.startsWith("engine_forkchoiceUpdated");
+
+function createHeader(hash: string) {
+  const [forkHeight, height] = [Number(hash.slice(2, 34)), Number(hash.slice(34))];
+  const number = numberToHex(height);
+  return {
+    number,
+    timestamp: number,
+    hash,
+    parentHash: getHash(Math.max(height - 1, 0), forkHeight),
+  };
+}
+
+/** The certificates reach `certifiedHeight` of fork 0, and those below it come from a relay. */
+async function createFixture(context: TestContext, certifiedHeight: number) {
+  const node = {
+    tags: { latest: getHash(0) } as Record<string, Hash>,
+    updates: [] as ForkChoice[],
+    maxHeight: Infinity,
+  };
+  const answerRequest = (request: RpcRequest): unknown => {
+    const [target] = request.params ?? [];
+    if (isUpdate(request)) {
+      const choice = target as ForkChoice;
+      node.updates.push(choice);
+      node.tags = {
+        latest: choice.headBlockHash,
+        safe: choice.safeBlockHash,
+        finalized: choice.finalizedBlockHash,
+      };
+      return { payloadStatus: { status: "VALID" } };
+    }
+    if (request.method.startsWith("engine_newPayload")) return { status: "SYNCING" };
+    const text = String(target);
+    const hash = !text.startsWith("0x")
+      ? node.tags[text]
+      : text.length === 66
+        ? text
+        : getHash(Number(text));
+    // Fork 0's genesis block has the zero hash, which also stands for no tag.
+    const header = hash && (hash !== zeroHash || text === "latest") ? createHeader(hash) : null;
+    return header && Number(header.number) <= node.maxHeight ? header : null;
+  };
+  const nodeUrl = await startServer(context, async (_url, response) => {
+    const request = (await json(response.req)) as RpcRequest;
+    sendJson(response, { jsonrpc: "2.0", id: request.id, result: answerRequest(request) });
+  });
+  const provider = await startProvider(context, nodeUrl);
+  const createCertificate = (height: number) => ({
+    height: BigInt(height),
+    blockHash: computeBlockHash(height),
+  });
+  const relay = {
+    anchor: { firstHeight: 1n },
+    getHighWaterMark: () => undefined,
+    getCertificate: async (height: number) => createCertificate(height),
+    async *watch() {
+      yield createCertificate(certifiedHeight);
+      await new Promise(() => {});
+    },
+  };
+  const certificates = new CertifiedBlocks(async () => relay as unknown as PelagicClient);
+  await certificates.ensureFollowing();
+  await waitUntil("a certificate", () => certificates.getNewest());
+  const engine = new EngineClient(new Endpoint(provider.url), SECRET);
+  const finalizer = new Finalizer(engine, certificates, true);
+  const service = new Service("test");
+  service.logger.level = "silent";
+  const server = await new EngineProxy(engine, finalizer, service).startListening({
+    host: "127.0.0.1",
+    port: 0,
+  });
+  context.after(() => server.close().closeAllConnections());
+  const client = new ConsensusClient(
+    `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    SECRET,
+  );
+  return { node, provider, relay, finalizer, client };
+}
+
+test("checks and finalizes each head of a node that lags, without a request per update", async (context) => {
+  const { node, relay, client } = await createFixture(context, 100);
+  const getCertificate = context.mock.method(relay, "getCertificate");
+  for (const height of listIntegers(1, 3)) {
+    await client.setHead(getHash(height));
+    assert.equal(node.tags.finalized, getHash(height));
+  }
+  await assert.rejects(client.setHead(getHash(4, 4)), { code: -38002 });
+  assert.equal(node.tags.latest, getHash(3));
+  const heights = getCertificate.mock.calls.map(({ arguments: [height] }) => height);
+  assert.ok(heights.includes(10));
+  assert.equal(new Set(heights).size, heights.length);
+});
+
+test("keeps the tag and moves the head while a relay does not answer", async (context) => {
+  const { node, relay, finalizer, client } = await createFixture(context, 100);
+  await client.setHead(getHash(3));
+  relay.getCertificate = () => new Promise(() => {});
+  await client.setHead(getHash(9));
+  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(9), getHash(3)]);
+  await assert.rejects(finalizer.advanceFinality(), { code: "no_certificates" });
+});
+
+test("names a certified block to a node that synchronizes, and refuses a contradicting target", async (context) => {
+  const { node, client } = await createFixture(context, 50);
+  node.maxHeight = 0;
+  const announceBlock = async (blockHash: Hash): Promise<Hash> => {
+    const { number: blockNumber, timestamp, parentHash } = createHeader(blockHash);
+    const payload = { blockHash, blockNumber, timestamp, parentHash };
+    await assert.rejects(client.importBlock(payload), { actual: "SYNCING" });
+    return blockHash;
+  };
+  await assert.rejects(client.setHead(await announceBlock(getHash(40, 30))), { code: -38002 });
+  await client.setHead(await announceBlock(getHash(60)));
+  assert.equal(node.tags.finalized, getHash(50));
+});
+
+for (const [name, behavior, isAbsence] of [
+  ["a timeout", createErrorReply(-32002, "request timed out"), false],
+  ["an internal error", createErrorReply(-32603, "internal error"), false],
+  ["null", FAULTS.nullResult, true],
+  ["Geth's error", createErrorReply(-32000, "finalized block not found"), true],
+  ["the specification's error", createErrorReply(-39001, "no such tag"), true],
+] as const) {
+  test(`takes ${name} for ${isAbsence ? "a missing tag" : "a failure"}`, async (context) => {
+    const { node, provider, client } = await createFixture(context, 8);
+    provider.behavior = (exchange) =>
+      (exchange.request.params?.[0] === "finalized" ? behavior : forwardRequest)(exchange);
+    await client.setHead(getHash(4)).catch(({ code }) => assert.equal(code, -32603));
+    assert.equal(node.updates.length, Number(isAbsence));
+  });
+}
+
+test("reports a tag that a bypassing client has set above or against the certificates", async (context) => {
+  const { node, finalizer, client } = await createFixture(context, 6);
+  node.tags = { latest: getHash(8), finalized: getHash(8) };
+  await assert.rejects(finalizer.advanceFinality(), { code: "engine_bypassed" });
+  node.tags = { latest: getHash(8, 5), finalized: getHash(8, 5) };
+  await assert.rejects(finalizer.advanceFinality(), { code: "chain_diverged" });
+  await assert.rejects(client.setHead(getHash(9, 5)), { code: -38002 });
+});
+
+test("passes on the heads that a node replays after a crash left its tag above its head", async (context) => {
+  const { node, client } = await createFixture(context, 8);
+  node.tags = { latest: getHash(3), finalized: getHash(8) };
+  await client.setHead(getHash(4));
+  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(4), getHash(4)]);
+});
+
+test("lets no update overtake one that the node applies after the timeout", async (context) => {
+  const { node, provider, finalizer, client } = await createFixture(context, 3);
+  await client.setHead(getHash(4));
+  let isStalled = true;
+  provider.behavior = async (exchange) => {
+    if (!isUpdate(exchange.request)) return forwardRequest(exchange);
+    provider.behavior = forwardRequest;
+    await waitUntil("the end of the stall", () => !isStalled);
+    return forwardRequest(exchange);
+  };
+  const lateUpdate = client.setHead(getHash(5)).catch(() => undefined);
+  await waitUntil("the first update", () => provider.behavior === forwardRequest);
+  const nextUpdate = client.setHead(getHash(6));
+  const outcome = await finalizer.advanceFinality().catch(({ code }) => code);
+  // If the timeout releases the lock, the next update ends first.
+  await Promise.race([nextUpdate, setTimeout(500)]);
+  isStalled = false;
+  await Promise.all([lateUpdate, nextUpdate]);
+  await waitUntil("three updates", () => node.updates.length === 3);
+  assert.deepEqual([node.tags.latest, outcome], [getHash(6), "engine_failed"]);
+});
+
+test("lowers no tag, and recovers, after any one false reply", async (context) => {
+  const runCase = async (requestIndex: number, seed: number | "null"): Promise<boolean> => {
+    const { node, provider, finalizer, client } = await createFixture(context, 6);
+    await client.setHead(getHash(5));
+    const falseReply = createFalseReply(requestIndex, seed);
+    provider.behavior = falseReply;
+    const ignoreError = (): undefined => undefined;
+    await client.setHead(getHash(3)).catch(ignoreError);
+    await client.setHead(getHash(8)).catch(ignoreError);
+    await finalizer.advanceFinality().catch(ignoreError);
+    provider.behavior = forwardRequest;
+    await client.setHead(getHash(9)).catch(() => client.setHead(getHash(9)));
+    await finalizer.advanceFinality();
+    const description = `request ${requestIndex}, seed ${seed}`;
+    for (const key of ["headBlockHash", "finalizedBlockHash"] as const) {
+      const hashes = node.updates.map((update) => update[key]);
+      assert.deepEqual(hashes, hashes.toSorted(), description);
+    }
+    assert.ok(
+      node.updates.every(({ finalizedBlockHash }) =>
+        [getHash(5), getHash(6)].includes(finalizedBlockHash),
+      ),
+      description,
+    );
+    assert.deepEqual(
+      [node.tags.latest, node.tags.finalized],
+      [getHash(9), getHash(6)],
+      description,
+    );
+    return falseReply.hasFalsified();
+  };
+  const seeds = [...listIntegers(0, FALSIFICATION_COUNT), "null"] as const;
+  let requestIndex = 0;
+  while ((await Promise.all(seeds.map((seed) => runCase(requestIndex, seed)))).includes(true))
+    requestIndex++;
+  assert.ok(requestIndex >= 8);
+});
