@@ -5,6 +5,8 @@
 //! an unreadable one can be replaced. The record is the union of all locations, and is written to the first that works.
 //!
 //! Only the protocol adds a secret, once it is obsolete. A command cannot know whether another directory still uses it.
+//!
+//! The record also keeps the floor of a validator that holds no share, so that a former member may delete its data (M4).
 
 mod entries;
 
@@ -12,9 +14,11 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::identifiers::CeremonyId;
+use pelagic_types::secret_name::SecretName;
 use zeroize::Zeroizing;
 
-use self::entries::Entries;
+use self::entries::{Entries, FloorMark};
 use crate::Owner;
 use crate::blobs::read_file;
 use crate::files::{Disk, FileError, allow_missing, append_suffix};
@@ -61,8 +65,40 @@ impl ErasureRecord {
         );
         let mut record =
             Self { disk: disk.clone(), owner, locations: locations.clone(), entries: Entries::new(owner) };
-        locations.iter().try_for_each(|location| require_readable_file(record.merge_files(location)))?;
+        let (writable, read_only): (Vec<_>, Vec<_>) =
+            locations.iter().partition(|location| location.is_writable);
+        read_only.iter().try_for_each(|location| require_readable_file(record.merge_files(location)))?;
+        // A read-only location misses each later revocation.
+        record.entries.revoke_floor();
+        writable.iter().try_for_each(|location| require_readable_file(record.merge_files(location)))?;
         Ok(record)
+    }
+
+    /// Returns the highest floor that the owner has stored, if it has never held a share at or above that.
+    pub(crate) fn find_retained_floor(&self) -> Option<CeremonyId> {
+        self.entries.find_floor_mark().filter(|mark| !mark.is_revoked).map(|mark| mark.floor)
+    }
+
+    /// Durably revokes the retained floor, since another host's record takes over.
+    pub(crate) fn revoke_floor(&mut self) -> Result<(), FileError> {
+        if self.entries.revoke_floor() { self.repair_files() } else { Ok(()) }
+    }
+
+    /// Durably updates [`Self::find_retained_floor`] for a directory that holds the secrets `names`, or is about to.
+    pub(crate) fn record_floor<'a>(&mut self, names: impl Iterator<Item = &'a str>) -> Result<(), FileError> {
+        let (mut floor, mut newest_share) = (self.entries.find_floor_mark().map(|mark| mark.floor), None);
+        for name in names.filter_map(SecretName::parse_name) {
+            match name {
+                SecretName::Floor(ceremony) => floor = floor.max(Some(ceremony)),
+                SecretName::Share { ceremony, .. } => newest_share = newest_share.max(Some(ceremony)),
+                _ => {}
+            }
+        }
+        let Some(floor) = floor else { return Ok(()) };
+        let previous = self.find_retained_floor();
+        self.entries.raise_floor_mark(FloorMark { floor, is_revoked: newest_share >= Some(floor) });
+        // A member's floor rises in each epoch, and the erasure of the lower one writes that mark.
+        if self.find_retained_floor() == previous { Ok(()) } else { self.repair_files() }
     }
 
     pub(crate) fn contains_secret(&self, name: &str, content: &[u8]) -> bool {
@@ -179,8 +215,11 @@ mod tests {
         let locations = prefixes
             .iter()
             .map(|prefix| RecordLocation { prefix: directory.join(prefix), is_writable: true });
-        let owner = Owner { genesis_hash: Bytes([0; 32]), transport_key: Bytes([0; 32]).into() };
-        ErasureRecord::read_from(&Disk::REAL, owner, locations.collect()).unwrap()
+        ErasureRecord::read_from(&Disk::REAL, create_owner(), locations.collect()).unwrap()
+    }
+
+    fn create_owner() -> Owner {
+        Owner { genesis_hash: Bytes([0; 32]), transport_key: Bytes([0; 32]).into() }
     }
 
     #[test]
@@ -208,6 +247,22 @@ mod tests {
             assert!(record.contains_secret("erased", &[1]) && !record.contains_secret("imported", &[1]));
             record.repair_files().unwrap();
         }
+    }
+
+    #[test]
+    fn read_only_location_retains_no_floor() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut record = read_record(directory.path(), &["identity"]);
+        record.record_floor(["floor-000000000002-0000"].into_iter()).unwrap();
+        let results = [true, false].map(|is_writable| {
+            let locations = [("identity", is_writable), ("data", true)].map(|(prefix, is_writable)| {
+                RecordLocation { prefix: directory.path().join(prefix), is_writable }
+            });
+            ErasureRecord::read_from(&Disk::REAL, create_owner(), locations.into())
+                .unwrap()
+                .find_retained_floor()
+        });
+        assert_eq!(results.map(|floor| Some(floor?.log.0)), [Some(2), None]);
     }
 
     #[test]

@@ -2,8 +2,11 @@
 //!
 //! # Invariants
 //! - The erasure record lists a secret before its erasure starts, so the next start completes that erasure.
+//! - It revokes its retained floor before a share at or above that floor is stored.
 //! - No repair follows an erasure: one lock serializes all access.
 
+#[cfg(test)]
+mod floor_tests;
 mod overwriting;
 mod secret_files;
 #[cfg(test)]
@@ -33,6 +36,9 @@ use crate::files::{Disk, FileError, get_parent_directory};
 /// The name under which the erasure record lists a file of [`SecretDirectory::import_file`].
 const IMPORTED_FILE: &str = "imported file";
 
+/// The content of a floor that the erasure record has retained. Any valid scalar would do.
+const RETAINED_FLOOR_CONTENT: [u8; 32] = [1; 32];
+
 type Secret = Zeroizing<Vec<u8>>;
 
 pub(crate) struct SecretDirectory {
@@ -60,14 +66,14 @@ impl SecretDirectory {
     }
 
     /// Erases each secret that the record at `locations` lists, and converts the others for `wrapping`. Every later erasure
-    /// is added to that record.
+    /// is added to that record. Restores the floor that it has retained.
     pub(crate) fn open_secrets(
         &self,
         owner: Owner,
         locations: Vec<RecordLocation>,
         wrapping: Wrapping,
     ) -> Result<(), FileError> {
-        let erasures = ErasureRecord::read_from(self.files.get_disk(), owner, locations)?;
+        let mut erasures = ErasureRecord::read_from(self.files.get_disk(), owner, locations)?;
         let mut state = self.state.lock();
         state.files.wrapping = wrapping;
         let secrets = state.files.read_secrets()?;
@@ -90,8 +96,12 @@ impl SecretDirectory {
                 state.copies.insert(name, content);
             }
         }
+        erasures.record_floor(state.copies.keys().map(String::as_str))?;
+        let floor_name = erasures.find_retained_floor().map(|floor| SecretName::Floor(floor).to_string());
+        let missing_name = floor_name.filter(|name| !state.copies.contains_key(name));
         *self.erasures.lock() = Some(erasures);
-        Ok(())
+        drop(state);
+        missing_name.map_or(Ok(()), |name| self.write_secret(&name, &RETAINED_FLOOR_CONTENT))
     }
 
     /// See [`crate::DataDirectory::import_file`].
@@ -126,7 +136,10 @@ impl SecretDirectory {
 
     pub(crate) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let mut state = self.state.lock();
-        self.erasures.lock().iter_mut().try_for_each(|erasures| erasures.remove_secret(name, content))?;
+        if let Some(erasures) = &mut *self.erasures.lock() {
+            erasures.remove_secret(name, content)?;
+            erasures.record_floor(state.copies.keys().map(String::as_str).chain([name]))?;
+        }
         state.files.write_secret(name, content)?;
         state.copies.insert(name.into(), Zeroizing::new(content.to_vec()));
         Ok(())

@@ -121,13 +121,14 @@ pub fn write_archive(
     transfer_id: u64,
     output: impl Write,
 ) -> Result<(), StorageError> {
-    let erasures = ErasureRecord::read_from(&Disk::REAL, read_owner(directory)?, locations)?;
+    let mut erasures = ErasureRecord::read_from(&Disk::REAL, read_owner(directory)?, locations)?;
     let mut builder = Builder::new(output);
     for path in list_data_files(directory)?.into_iter().filter(|path| !path.ends_with(TRANSFER_FILE)) {
         let name = path.strip_prefix(directory).expect("each file is below directory");
         builder.append_path_with_name(&path, name).add_context("send", &path)?;
     }
     let record = TransferRecord { transfer_id, erased_secrets: erasures.list_entries(), digest: None };
+    erasures.revoke_floor()?;
     let content = encode_json(&TransferRecord { digest: Some(record.compute_digest(directory)?), ..record });
     let mut header = Header::new_gnu();
     header.set_size(content.len() as u64);

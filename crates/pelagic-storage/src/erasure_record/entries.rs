@@ -5,10 +5,12 @@
 //! | a secret without a control log, or one that 0.3.0 erased | its digest |
 //! | any other secret | 4 bytes of the owner's hash, the log (4), and 24 bytes of its digest |
 //! | the *watermark* | the same with a digest of the owner and the log. It stands for all secrets of lower logs |
+//! | the [`FloorMark`] | the same, with the floor's index (4) and `is_revoked` (1) before 19 bytes of their digest |
 
 use std::collections::BTreeSet;
 
 use pelagic_crypto::sha256::Sha256;
+use pelagic_types::identifiers::{CeremonyId, ControlLogId};
 use pelagic_types::secret_name::SecretName;
 
 use crate::Owner;
@@ -19,6 +21,14 @@ const OWNER_DOMAIN: &[u8] = b"pelagic-erasure-owner-v1";
 const RETAINED_LOG_COUNT: u32 = 256;
 
 type Entry = [u8; 32];
+
+/// The highest floor that the owner has stored. Only the greatest mark counts, so a revocation is final for its floor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FloorMark {
+    pub floor: CeremonyId,
+    /// Whether the owner may have held a share of a ceremony at or above `floor`.
+    pub is_revoked: bool,
+}
 
 pub(super) struct Entries {
     /// Another chain's logs, or another validator's, may share the files.
@@ -67,6 +77,21 @@ impl Entries {
         is_listed
     }
 
+    pub fn find_floor_mark(&self) -> Option<FloorMark> {
+        self.iterate_floor_marks().next_back()
+    }
+
+    pub fn raise_floor_mark(&mut self, mark: FloorMark) {
+        self.entries.extend(self.encode_floor_mark(mark));
+        self.remove_covered();
+    }
+
+    /// Returns whether there was a floor that had not been revoked.
+    pub fn revoke_floor(&mut self) -> bool {
+        let mark = self.find_floor_mark().filter(|mark| !mark.is_revoked);
+        mark.inspect(|mark| self.raise_floor_mark(FloorMark { is_revoked: true, ..*mark })).is_some()
+    }
+
     pub fn merge_encoding(&mut self, encoded: &[u8]) {
         self.entries.extend(encoded.as_chunks().0);
         self.remove_covered();
@@ -94,17 +119,48 @@ impl Entries {
         digest
     }
 
+    /// The entries ascend like their marks.
+    fn encode_floor_mark(&self, FloorMark { floor, is_revoked }: FloorMark) -> Option<Entry> {
+        let mut entry = self.build_entry(floor.log.0.try_into().ok()?, [0; 32]);
+        entry[8..12].copy_from_slice(&floor.index.to_be_bytes());
+        entry[12] = is_revoked.into();
+        let digest = Sha256::new().chain(self.owner_hash).chain(&entry[..13]).finalize();
+        entry[13..].copy_from_slice(&digest[13..]);
+        Some(entry)
+    }
+
+    fn iterate_floor_marks(&self) -> impl DoubleEndedIterator<Item = FloorMark> {
+        self.iterate_own_entries().filter_map(|entry| {
+            let floor = CeremonyId { log: ControlLogId(get_log(entry).into()), index: read_u32(entry, 8) };
+            let mark = FloorMark { floor, is_revoked: entry[12] == 1 };
+            (entry[12] <= 1 && self.encode_floor_mark(mark) == Some(*entry)).then_some(mark)
+        })
+    }
+
+    fn iterate_own_entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.range(self.build_entry(0, [0; 32])..=self.build_entry(u32::MAX, [0xff; 32]))
+    }
+
     fn find_watermark(&self) -> u32 {
-        let entries =
-            self.entries.range(self.build_entry(0, [0; 32])..=self.build_entry(u32::MAX, [0xff; 32]));
-        let get_log = |entry: &Entry| u32::from_be_bytes([entry[4], entry[5], entry[6], entry[7]]);
-        entries.rev().find(|entry| **entry == self.build_watermark(get_log(entry))).map_or(0, get_log)
+        self.iterate_own_entries()
+            .rfind(|entry| **entry == self.build_watermark(get_log(entry)))
+            .map_or(0, get_log)
     }
 
     fn remove_covered(&mut self) {
         let covered = self.build_entry(0, [0; 32])..self.build_entry(self.find_watermark(), [0; 32]);
-        self.entries.retain(|entry| !covered.contains(entry));
+        let lower_marks = self.iterate_floor_marks().rev().skip(1);
+        let lower_marks = Vec::from_iter(lower_marks.filter_map(|mark| self.encode_floor_mark(mark)));
+        self.entries.retain(|entry| !covered.contains(entry) && !lower_marks.contains(entry));
     }
+}
+
+fn get_log(entry: &Entry) -> u32 {
+    read_u32(entry, 4)
+}
+
+fn read_u32(entry: &Entry, offset: usize) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| entry[offset + index]))
 }
 
 fn find_log(name: &str) -> Option<u32> {
@@ -174,6 +230,32 @@ mod tests {
             corrupt[bit / 8] ^= 1 << (bit % 8);
             entries.merge_encoding(&corrupt);
             assert!(!entries.contains_secret(&format_key(744), &[1]), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn only_the_greatest_intact_floor_mark_of_the_owner_counts() {
+        let create_mark = |log, index, is_revoked| FloorMark {
+            floor: CeremonyId { log: ControlLogId(log), index },
+            is_revoked,
+        };
+        let marks = [(1, 256, true), (2, 0, false), (2, 0, true), (2, 1, false)];
+        let marks = marks.map(|(log, index, is_revoked)| create_mark(log, index, is_revoked));
+        let mut entries = create_entries(0);
+        for (count, mark) in (1..).zip(marks) {
+            marks[..count].iter().rev().for_each(|mark| entries.raise_floor_mark(*mark));
+            assert_eq!((entries.find_floor_mark(), entries.encode().len()), (Some(mark), 32));
+        }
+        let find_mark = |chain, encoded: &[u8]| {
+            let mut entries = create_entries(chain);
+            entries.merge_encoding(encoded);
+            entries.find_floor_mark()
+        };
+        assert_eq!([0, 1].map(|chain| find_mark(chain, &entries.encode())), [Some(marks[3]), None]);
+        for bit in 0..256 {
+            let mut corrupt = entries.encode();
+            corrupt[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(find_mark(0, &corrupt), None, "bit {bit}");
         }
     }
 

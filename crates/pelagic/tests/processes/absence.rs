@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use crate::support::TIMEOUT;
 use crate::support::devnet::Devnet;
+use crate::support::network::{EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
 use crate::support::node::Node;
 
 /// The documented bound on a refresh in a devnet.
@@ -95,4 +96,35 @@ fn wiped_leaver_that_joined_after_genesis_can_delete_its_data() {
     let _restarted = devnet.workspace.spawn_command("node --config leaver/node.toml", "leaver.log");
     let leaver = Node { client_url: format!("http://{client}"), ..leaver };
     leaver.wait_for_status("can delete its data", TIMEOUT, |status| status["can_delete_data"] == true);
+}
+
+/// The two remaining share holders cannot give it a floor, so it needs the one that it has retained (M4).
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn leaver_that_deleted_its_data_and_is_seated_while_down_completes_a_quorum() {
+    let mut network = Network::start(4);
+    let finish_epoch = |network: &Network, epoch: u64| {
+        network.finalize_height(epoch * EPOCH_LENGTH + SUPPLIED_HANDOFF_OFFSET);
+        network.wait_for_seal(epoch + 1);
+        network.finalize_height((epoch + 1) * EPOCH_LENGTH + 2);
+    };
+    let delete_data = |network: &mut Network, index| {
+        network.kill_nodes([index]);
+        std::fs::remove_dir_all(network.locate_file(index, "data")).unwrap();
+    };
+    network.finalize_height(1);
+    network.start_nodes([4]);
+    network.submit_roster();
+    finish_epoch(&network, 0);
+    network.nodes[0]
+        .wait_for_status("may delete its data", TIMEOUT, |status| status["can_delete_data"] == true);
+    delete_data(&mut network, 0);
+
+    network.submit_members(2, 0..4);
+    finish_epoch(&network, 1);
+    network.kill_nodes([4]);
+    delete_data(&mut network, 1);
+    network.start_nodes([0]);
+    network.wait_for_shares([0]);
+    network.finalize_height(2 * EPOCH_LENGTH + 4);
 }

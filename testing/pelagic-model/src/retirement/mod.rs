@@ -42,7 +42,7 @@ pub enum Action {
     /// The member learns and stores the decision of its instance.
     Advance(MemberId),
     DeriveShare(MemberId),
-    /// A retired member deletes its data, and starts again. An interrupted deletion `keeps_floor`.
+    /// A retired member deletes its data, and starts again. It `keeps_floor` unless its list of erased secrets is lost too.
     DeleteData {
         id: MemberId,
         keeps_floor: bool,
@@ -143,7 +143,8 @@ impl Model for RetirementModel {
                 self.list_recoveries(state, member, actions);
             }
             if member.is_retired() && state.deletion_count < self.bounds.deletion_count {
-                for (keeps_floor, has_anchor) in [(false, false), (false, true), (true, true)] {
+                for (keeps_floor, has_anchor) in [(false, false), (false, true), (true, false), (true, true)]
+                {
                     actions.push(Action::DeleteData { id, keeps_floor, has_anchor });
                 }
             }

@@ -63,7 +63,10 @@ fn assert_catch_up(simulation: &mut Simulation) {
 }
 
 fn return_while_carry_over_is_due(deletes_data: bool) {
-    let mut simulation = retire_member(EPOCH_LENGTH, deletes_data);
+    assert_single_seal(retire_member(EPOCH_LENGTH, deletes_data));
+}
+
+fn assert_single_seal(mut simulation: Simulation) {
     start_in_partition(&mut simulation);
     let file = LogFile::read_from(simulation.nodes[LAGGING].get_store(), get_first_position(1).log).unwrap();
     let expected_root = simulation.get_committee(1).unwrap().get_root();
@@ -74,6 +77,17 @@ fn return_while_carry_over_is_due(deletes_data: bool) {
 #[test]
 fn returning_member_without_its_data_commits_no_second_seal() {
     return_while_carry_over_is_due(true);
+}
+
+/// The list of erased secrets restores the floor of a former member.
+#[test]
+fn returning_member_with_only_its_retained_floor_commits_no_second_seal() {
+    let mut simulation = retire_member(EPOCH_LENGTH, false);
+    let secrets = simulation.nodes[RESTARTED].get_store().read_secrets().unwrap();
+    let [(name, floor)] = &secrets[..] else { panic!("a retired member has {} secrets", secrets.len()) };
+    simulation.wipe_disk(RESTARTED);
+    simulation.nodes[RESTARTED].get_store().write_secret(name, floor).unwrap();
+    assert_single_seal(simulation);
 }
 
 #[test]

@@ -214,10 +214,15 @@ impl Network {
     /// Submits the roster of epoch 1, which has the joiner, to every running validator.
     pub fn submit_roster(&self) {
         let joiner = self.nodes.len() - 1;
-        let paths = self.format_identity_paths([joiner].into_iter().chain(1..joiner));
+        self.submit_members(1, [joiner].into_iter().chain(1..joiner));
+    }
+
+    /// Submits the validators `indices` as the roster of `epoch` to every running validator.
+    pub fn submit_members(&self, epoch: u64, indices: impl Iterator<Item = usize>) {
+        let paths = self.format_identity_paths(indices);
         let roster: Value = serde_json::from_str(&self.run_binary(&format!("roster {paths}"))).unwrap();
         for node in self.iterate_running_nodes() {
-            let (status, reply) = node.call_chain_api("PUT", "/v1/rosters/1", &roster);
+            let (status, reply) = node.call_chain_api("PUT", &format!("/v1/rosters/{epoch}"), &roster);
             assert_eq!(status, 200, "{}: {reply}", node.name);
         }
     }

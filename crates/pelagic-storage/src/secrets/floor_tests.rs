@@ -1,0 +1,104 @@
+//! The floor that the erasure record retains beyond the directory of secrets (M4).
+
+use std::fs;
+use std::path::Path;
+
+use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::identifiers::{CeremonyId, ControlLogId};
+use pelagic_types::store::SecretStore;
+
+use super::*;
+use crate::DataDirectory;
+use crate::transfer::{read_archive, write_archive};
+
+fn create_ceremony(log: u64) -> CeremonyId {
+    CeremonyId { log: ControlLogId(log), index: 0 }
+}
+
+fn format_floor(log: u64) -> String {
+    SecretName::Floor(create_ceremony(log)).to_string()
+}
+
+fn format_share(log: u64) -> String {
+    SecretName::Share { ceremony: create_ceremony(log), root: Hash::ZERO }.to_string()
+}
+
+fn create_owner() -> Owner {
+    Owner { genesis_hash: Bytes([0; 32]), transport_key: Bytes([0; 32]).into() }
+}
+
+fn list_locations(root: &Path) -> Vec<RecordLocation> {
+    vec![RecordLocation { prefix: root.join("identity"), is_writable: true }]
+}
+
+fn open_directory(root: &Path) -> SecretDirectory {
+    fs::create_dir_all(root.join("data/secrets")).unwrap();
+    let secrets = SecretDirectory::new(&Disk::REAL, root.join("data/secrets"));
+    secrets.open_secrets(create_owner(), list_locations(root), Wrapping::Disabled).unwrap();
+    secrets
+}
+
+/// Deletes the directory of secrets, and returns the names that it has after the next start.
+fn restart_without_secrets(root: &Path) -> Vec<String> {
+    fs::remove_dir_all(root.join("data/secrets")).unwrap();
+    open_directory(root).read_secrets().unwrap().into_iter().map(|(name, _)| name).collect()
+}
+
+#[test]
+fn floor_survives_a_deletion_only_until_a_share_at_or_above_it_is_stored() {
+    // A founder serves, leaves, follows one more epoch, returns, and serves two epochs.
+    let steps = [
+        (format_floor(0), Some(0)),
+        (format_share(0), None),
+        (format_floor(1), Some(1)),
+        (format_floor(2), Some(2)),
+        (format_share(3), None),
+        (format_floor(3), None),
+        (format_share(4), None),
+    ];
+    for (last_index, (last_name, expected)) in steps.iter().enumerate() {
+        let root = tempfile::tempdir().unwrap();
+        let secrets = open_directory(root.path());
+        steps[..=last_index].iter().for_each(|(name, _)| secrets.write_secret(name, &[2; 32]).unwrap());
+        let expected = Vec::from_iter(expected.map(format_floor));
+        assert_eq!(restart_without_secrets(root.path()), expected, "after {last_name}");
+        assert_eq!(restart_without_secrets(root.path()), expected, "again after {last_name}");
+    }
+}
+
+#[test]
+fn lost_share_does_not_undo_a_revocation() {
+    let root = tempfile::tempdir().unwrap();
+    let secrets = open_directory(root.path());
+    [format_floor(1), format_share(1)].iter().for_each(|name| secrets.write_secret(name, &[2; 32]).unwrap());
+    fs::remove_file(root.path().join("data/secrets").join(format_share(1))).unwrap();
+    open_directory(root.path());
+    assert_eq!(restart_without_secrets(root.path()), [""; 0]);
+}
+
+/// Version 0.4.0 wrote no mark, and its `decommission` listed the floor as erased.
+#[test]
+fn start_retains_an_unmarked_floor_which_then_survives_its_erasure() {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir_all(root.path().join("data/secrets")).unwrap();
+    let unrecorded = SecretDirectory::new(&Disk::REAL, root.path().join("data/secrets"));
+    unrecorded.write_secret(&format_floor(5), &[2; 32]).unwrap();
+    for _ in 0..2 {
+        open_directory(root.path()).erase_secret(&format_floor(5)).unwrap();
+        assert_eq!(restart_without_secrets(root.path()), [format_floor(5)]);
+    }
+}
+
+#[test]
+fn move_leaves_the_retained_floor_only_on_the_new_host() {
+    let hosts = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [old_root, new_root] = hosts.each_ref().map(|host| host.path());
+    hosts.iter().for_each(|host| fs::create_dir(host.path().join("data")).unwrap());
+    let directory = DataDirectory::open(&old_root.join("data"), create_owner()).unwrap();
+    directory.open_secrets(create_owner(), list_locations(old_root), Wrapping::Disabled).unwrap();
+    directory.write_secret(&format_floor(1), &[2; 32]).unwrap();
+    let mut stream = Vec::new();
+    write_archive(&old_root.join("data"), list_locations(old_root), 0, &mut stream).unwrap();
+    read_archive(&stream[..], &new_root.join("data"), list_locations(new_root)).unwrap();
+    assert_eq!([old_root, new_root].map(restart_without_secrets), [vec![], vec![format_floor(1)]]);
+}
