@@ -21,6 +21,8 @@ use crate::{Endpoint, EndpointError};
 /// Ten times the largest certificate.
 const MAX_MESSAGE_SIZE: usize = 4096;
 const READ_BUFFER_SIZE: usize = 16 << 10;
+/// Bounds the pongs for a server that sends pings and does not read. Beyond it, only the last ping is answered.
+const MAX_WRITE_BUFFER_SIZE: usize = 4 << 10;
 /// The statuses with which proxies refuse to upgrade a connection.
 const REFUSAL_STATUSES: [u16; 5] = [400, 403, 405, 426, 501];
 
@@ -60,6 +62,8 @@ pub(crate) async fn open_web_socket(
         hyper::upgrade::on(response).await.map_err(|error| EndpointError::from_transport(&error))?;
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_SIZE)
+        .write_buffer_size(0)
+        .max_write_buffer_size(MAX_WRITE_BUFFER_SIZE)
         .max_message_size(Some(MAX_MESSAGE_SIZE))
         .max_frame_size(Some(MAX_MESSAGE_SIZE));
     Ok(Ok(WebSocket(

@@ -39,7 +39,7 @@ pub(crate) async fn serve_latest(
     timeout: Duration,
     format: Format,
 ) -> Result<ApiResponse, ApiError> {
-    state.chain.check_ready()?;
+    state.chain.get_progress().check_ready()?;
     state.chain.wait_for_height(min_height, timeout).await;
     match (state.chain.get_progress().final_height, min_height) {
         (None, _) => Err(ApiError::unavailable("no_certificate", "no height is final yet")),
@@ -59,10 +59,7 @@ pub(crate) async fn serve_range(
     version: Version,
 ) -> Result<ApiResponse, ApiError> {
     state.chain.check_from_height(from)?;
-    let count = match state.chain.prepare_range(from, limit).await? {
-        Some(heights) => heights.end() - from + 1,
-        None => state.chain.check_ready().map(|()| 0)?,
-    };
+    let count = state.chain.prepare_range(from, limit).await?.map_or(0, |heights| heights.end() - from + 1);
     let mut body = RangeBody::new(
         Arc::clone(state.chain.get_history()?),
         Arc::clone(&state.page_cache),
@@ -84,8 +81,8 @@ pub(crate) async fn serve_range(
 }
 
 pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Result<ApiResponse, ApiError> {
-    let history = state.chain.get_history()?;
-    let location = match state.chain.get_progress().final_height {
+    let (history, progress) = (state.chain.get_history()?, state.chain.get_progress());
+    let location = match progress.final_height {
         Some(final_height) => match history.find_round(round, final_height)? {
             RoundLocation::Unknown => {
                 state.host.restore_round(round).await;
@@ -101,7 +98,7 @@ pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Re
             Err(ApiError::round_skipped(round, next_height, read_skip_proof(state, next_height).await?))
         }
         RoundLocation::Pending => {
-            state.chain.check_ready()?;
+            progress.check_ready()?;
             Err(ApiError::not_found("round_pending", format!("round {round} is pending")))
         }
         RoundLocation::Unknown => Err(ApiError::unavailable(
@@ -142,7 +139,6 @@ async fn serve_certificate(
     cache_control: HeaderValue,
 ) -> Result<ApiResponse, ApiError> {
     if state.chain.prepare_range(height, 1).await?.is_none() {
-        state.chain.check_ready()?;
         return Err(ApiError::not_found("not_final", format!("height {height} is not final yet")));
     }
     let history = state.chain.get_history()?;

@@ -21,6 +21,13 @@ pub(crate) struct Progress {
     pub(crate) is_ready: bool,
 }
 
+impl Progress {
+    /// Returns an error unless the host had caught up. Only then does this snapshot show that a height is not final.
+    pub(crate) fn check_ready(&self) -> Result<(), ApiError> {
+        if self.is_ready { Ok(()) } else { Err(ApiError::catching_up()) }
+    }
+}
+
 pub(crate) struct ChainView {
     host: Arc<dyn Host>,
     history: OnceLock<Arc<History>>,
@@ -91,15 +98,16 @@ impl ChainView {
     }
 
     /// Returns the longest run of up to `limit` heights from `from` that may be served, after making
-    /// it durable (A1). It returns `None` if `from` is not final yet, and an error if it is missing.
+    /// it durable (A1). It returns `None` if `from` is not final yet, and an error if it is missing or that is unknown.
     pub(crate) async fn prepare_range(
         &self,
         from: u64,
         limit: u64,
     ) -> Result<Option<RangeInclusive<u64>>, ApiError> {
         let history = self.get_history()?;
-        let Some(final_height) = self.get_progress().final_height.filter(|&height| height >= from) else {
-            return Ok(None);
+        let progress = self.get_progress();
+        let Some(final_height) = progress.final_height.filter(|&height| height >= from) else {
+            return progress.check_ready().map(|()| None);
         };
         if from < history.get_first_retained_height() {
             self.host.restore_heights(from..=from.saturating_add(limit - 1).min(final_height)).await;
@@ -110,11 +118,6 @@ impl ChainView {
             self.sync_history(history, &heights).await?;
         }
         Ok(Some(heights))
-    }
-
-    /// Returns an error unless the host has caught up.
-    pub(crate) fn check_ready(&self) -> Result<(), ApiError> {
-        if self.get_progress().is_ready { Ok(()) } else { Err(ApiError::catching_up()) }
     }
 
     async fn sync_history(

@@ -79,7 +79,8 @@ pub(crate) async fn route_request(
 
 /// Unlike a 503, its error tells the balancer that a request without the header has an answer.
 async fn require_readiness(state: &State) -> Result<(), ApiError> {
-    let readiness = state.host.check_readiness().await.and_then(|()| state.chain.check_ready());
+    let readiness =
+        state.host.check_readiness().await.and_then(|()| state.chain.get_progress().check_ready());
     readiness.map_err(|error| error.replace_status(StatusCode::BAD_GATEWAY))
 }
 
@@ -271,7 +272,7 @@ pub(crate) async fn route_operational(
         "/healthz" => state.host.check_health().await.map(|()| build_full_response(TEXT, NO_STORE, "ok\n")),
         "/readyz" => {
             state.host.check_readiness().await?;
-            state.chain.check_ready().map(|()| build_full_response(TEXT, NO_STORE, "ready\n"))
+            state.chain.get_progress().check_ready().map(|()| build_full_response(TEXT, NO_STORE, "ready\n"))
         }
         "/metrics" => {
             let history = state.chain.get_history().ok().map(AsRef::as_ref);

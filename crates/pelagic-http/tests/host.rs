@@ -1,6 +1,6 @@
 //! Checks the routes that the host decides.
 
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Instant;
 
 use pelagic_http::{ApiError, Host, Server, ServerConfig, async_trait, bind_listener};
@@ -33,6 +33,29 @@ impl Host for FailingHost {
 
     async fn check_readiness(&self) -> Result<(), ApiError> {
         Err(ApiError::unavailable("no_share", "this member has no share"))
+    }
+
+    async fn render_metrics(&self) -> String {
+        String::new()
+    }
+}
+
+/// Suspends a request for a round between two waits at the barrier.
+struct RestoringHost(Arc<Barrier>);
+
+#[async_trait]
+impl Host for RestoringHost {
+    async fn get_status(&self) -> Value {
+        json!({})
+    }
+
+    async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
+        StaticHost.get_epoch(epoch).await
+    }
+
+    async fn restore_round(&self, _round: u64) {
+        self.0.wait();
+        self.0.wait();
     }
 
     async fn render_metrics(&self) -> String {
@@ -114,4 +137,24 @@ fn status_has_the_server_time() {
     let start_ms = read_clock_ms();
     let status = fetch_url(format!("{url}/v1/status")).parse_json();
     assert!((start_ms..=read_clock_ms()).contains(&status["server_time_ms"].as_u64().unwrap()));
+}
+
+#[test]
+fn request_that_spans_the_end_of_a_catch_up_calls_no_final_round_pending() {
+    let (chain, barrier) = (TestChain::new(1, 4), Arc::new(Barrier::new(2)));
+    let origin = Origin::start(&chain.anchor);
+    let (server, url) = start_server(RestoringHost(Arc::clone(&barrier)));
+    server.attach_history(Arc::clone(&origin.history));
+    server.publish_height(1);
+    let round_url = format!("{url}/v1/rounds/{}", TestChain::compute_round(3));
+    std::thread::scope(|scope| {
+        let request = scope.spawn(|| fetch_url(&round_url));
+        barrier.wait();
+        origin.publish_certificates(&chain.build_unsigned_range(1..=3));
+        server.publish_height(3);
+        server.set_ready(true);
+        barrier.wait();
+        request.join().unwrap().assert_error(503, "catching_up");
+    });
+    assert_eq!(fetch_url(&round_url).parse_json()["height"], 3);
 }

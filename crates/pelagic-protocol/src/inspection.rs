@@ -21,9 +21,10 @@ use pelagic_types::object::{EncodedObject, ObjectId, ObjectKind, Origin};
 use pelagic_types::report::{CeremonyKind, CeremonyReport, EpochReport};
 use pelagic_types::sharing::{Sharing, VersionedTranscript};
 use pelagic_types::sharing_with_open::SharingWithOpen;
-use pelagic_types::store::{Store, tolerate_error};
+use pelagic_types::store::{Store, read_stored_certificate, tolerate_error};
 
 use crate::ceremony::dkg::{read_archive, read_complaints};
+use crate::ceremony::reconfiguration::lacks_seal;
 use crate::monitoring::Reports;
 
 /// Why a transcript does not verify.
@@ -149,11 +150,13 @@ fn find_first_sharing(store: &dyn Store, log: ControlLogId, mut root: Hash) -> i
     Ok(root)
 }
 
-/// Returns the committee and ceremonies of `epoch`, if this validator followed that epoch and its blobs are intact.
+/// Returns the committee and ceremonies of `epoch`, if this validator followed that epoch, its blobs are intact, and its log
+/// has every ceremony up to `final_height`.
 pub fn read_epoch_report(
     store: &dyn Store,
     schedule: &Schedule,
     epoch: u64,
+    final_height: Option<u64>,
 ) -> io::Result<Option<EpochReport>> {
     let read_ceremonies = |file: &LogFile| {
         let entries = tolerate_error(read_log_entries(store, file), io::ErrorKind::NotFound)?;
@@ -175,6 +178,18 @@ pub fn read_epoch_report(
         origin = build_reports(store, &entries)?.pop();
     }
     ceremonies.splice(..0, origin);
+    // A jump leaves one log without its end, and starts another without its refreshes.
+    let is_complete = match final_height {
+        Some(height) if height > schedule.compute_handoff_height(epoch) => !lacks_seal(store, &file)?,
+        Some(height) if height >= schedule.compute_first_height(epoch) => {
+            let root = read_stored_certificate(store, height)?.map(|last| Bytes(last.body.transcript_root));
+            root.is_none() || ceremonies.iter().any(|ceremony| ceremony.transcript_root == root)
+        }
+        _ => true,
+    };
+    if !is_complete {
+        return Ok(None);
+    }
     Ok(Some(EpochReport {
         epoch,
         first_height: schedule.compute_first_height(epoch),

@@ -1,11 +1,14 @@
-//! Reserves the next heights in the journal, so that the first vote at each waits for no write (S17).
+//! Reserves the next heights in the journal, so that the first vote at each waits for no write, and lists where an
+//! earlier process may have cast a vote that has no record (S17).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use pelagic_types::identifiers::Height;
+use pelagic_types::identifiers::{Height, Position};
 use pelagic_types::record::Record;
 
 use super::wal::WriteAheadLog;
+use crate::readiness::SettlementPhase;
 
 /// After a crash of more than `f` members, each reserved height needs view 2.
 const MAX_RESERVED_COUNT: usize = 4;
@@ -16,6 +19,10 @@ pub(super) struct Reservations {
     unused: BTreeMap<Height, u64>,
     /// The heights at which an earlier process may have sent a vote that it did not record.
     abandoned: BTreeSet<Height>,
+    /// The heights that were open when this process recovered without a journal, until S15 shows that they have no lost vote.
+    lost: BTreeSet<Height>,
+    /// Whether a vote for the head of the log may have been lost likewise.
+    is_head_lost: bool,
     /// The highest height that this process has reserved, voted at or been given a block of.
     highest_height: Height,
     /// The distinct writes that confirm the latest votes.
@@ -31,8 +38,26 @@ impl Reservations {
         self.abandoned = BTreeSet::from_iter(heights);
     }
 
-    pub fn is_abandoned(&self, height: Height) -> bool {
-        self.abandoned.contains(&height)
+    /// Records that the journal with any votes at `heights`, or for the head of the log, is lost.
+    pub fn abandon_lost(&mut self, wal: &mut WriteAheadLog, heights: RangeInclusive<Height>) {
+        self.lost.extend((heights.start().0..=heights.end().0).map(Height));
+        self.is_head_lost = true;
+        wal.append_record(&self.build_record());
+    }
+
+    /// Releases the positions of a lost journal in which `phase` excludes a vote of an earlier process.
+    pub fn observe_settlement(&mut self, phase: SettlementPhase) {
+        self.is_head_lost &= phase == SettlementPhase::OpenLog;
+        if matches!(phase, SettlementPhase::Settled { .. }) {
+            self.lost.clear();
+        }
+    }
+
+    pub fn is_abandoned(&self, position: Position) -> bool {
+        match position {
+            Position::Height(height) => self.abandoned.contains(&height) || self.lost.contains(&height),
+            Position::Entry(_) => self.is_head_lost,
+        }
     }
 
     pub fn find_highest_abandoned(&self) -> Option<Height> {
@@ -59,7 +84,7 @@ impl Reservations {
         let mut has_changed = reservation_sequence.is_some();
         while self.highest_height < last_height && !self.is_stopping && !self.is_paused {
             self.highest_height = self.highest_height + 1;
-            if is_unvoted(self.highest_height) && !self.is_abandoned(self.highest_height) {
+            if is_unvoted(self.highest_height) && !self.is_abandoned(Position::Height(self.highest_height)) {
                 self.unused.insert(self.highest_height, sequence);
                 has_changed = true;
             }
@@ -99,6 +124,6 @@ impl Reservations {
     }
 
     fn build_record(&self) -> Record {
-        Record::Reservations(self.abandoned.iter().chain(self.unused.keys()).copied().collect())
+        Record::Reservations(self.abandoned.union(&self.lost).chain(self.unused.keys()).copied().collect())
     }
 }

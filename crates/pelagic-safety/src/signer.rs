@@ -23,8 +23,8 @@ use pelagic_types::identifiers::{
 };
 use pelagic_types::identity::IdentityKeys;
 use pelagic_types::message::{
-    AggregationStep, AgreementMessage, CeremonyMessage, Contribution, Inventory, MemberSignature, Message,
-    Outcome, Subject, WireCertificate,
+    AggregationStep, AgreementMessage, CeremonyMessage, Contribution, FeedState, Inventory, MemberSignature,
+    Message, Outcome, Subject, WireCertificate,
 };
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::record::{Checkpoint, JournalWrite, Record};
@@ -130,7 +130,7 @@ pub struct Signer {
     /// What the inventory claims (S15).
     is_ready: bool,
     /// What the inventory claims.
-    lacks_blocks: bool,
+    feed: FeedState,
     /// The final height at which this process has first been able to serve `latest` (P5).
     caught_up_height: Option<Height>,
     /// See [`Record::LegacyLocks`].
@@ -163,7 +163,7 @@ impl Signer {
             endorsed: BTreeSet::new(),
             lost_registration: None,
             is_ready: false,
-            lacks_blocks: false,
+            feed: FeedState::default(),
             caught_up_height: None,
             legacy_lock_height: Height(0),
         };
@@ -227,14 +227,15 @@ impl Signer {
             sharings: self.keys.list_sharings(),
             stored_epoch_count: self.certificates.get_stored_epoch_count(),
             is_ready: self.is_ready,
-            lacks_blocks: self.lacks_blocks,
+            feed: self.feed,
         }
     }
 
     /// Makes the inventory claim the readiness that follows from `facts` (S15), and returns all that this validator lacks.
     pub fn update_readiness(&mut self, facts: &ReadinessFacts) -> Vec<UnreadyReason> {
         let reasons = facts.list_unready_reasons();
-        (self.is_ready, self.lacks_blocks) = (claims_readiness(&reasons), facts.lacks_blocks);
+        (self.is_ready, self.feed) = (claims_readiness(&reasons), facts.feed);
+        self.reservations.observe_settlement(facts.phase);
         reasons
     }
 
@@ -256,8 +257,7 @@ impl Signer {
 
     /// Returns whether S17 forbids a vote in `view` of `instance`.
     pub fn must_abstain(&self, instance: &InstanceId, view: View) -> bool {
-        view <= LAST_EARLY_VIEW
-            && matches!(instance, InstanceId::Block { height, .. } if self.reservations.is_abandoned(*height))
+        view <= LAST_EARLY_VIEW && self.reservations.is_abandoned(instance.get_position())
     }
 
     /// Returns a height up to which an earlier process may have sent votes that have no record.
@@ -367,6 +367,12 @@ impl Signer {
                     locked_height = locked_height.max(height);
                 }
             }
+        }
+        // Nobody votes on a block while the genesis log is open, and a lost disk has no key for that log (S13).
+        if !self.has_intact_journal && epochs.get_head().log != ControlLogId::GENESIS {
+            let last_height =
+                locked_height.max(ledger.get_highest_certified_height()) + ledger.get_limits().window_size;
+            self.reservations.abandon_lost(&mut self.wal, ledger.get_final_height() + 1..=last_height);
         }
         if proof.unanswered_log.is_none() && !self.has_intact_journal {
             self.has_intact_journal = true;

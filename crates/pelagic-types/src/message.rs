@@ -321,8 +321,20 @@ pub struct Inventory {
     pub stored_epoch_count: u64,
     /// See [`crate::report::Diagnostics::is_ready`].
     pub is_ready: bool,
-    /// Whether its chain node does not submit the committee's blocks in time.
-    pub lacks_blocks: bool,
+    /// How its chain node submits the committee's blocks.
+    pub feed: FeedState,
+}
+
+/// How a chain node submits the committee's blocks. A validator is correct in each state, but votes only with a block.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FeedState {
+    /// In time.
+    #[default]
+    Timely,
+    /// It submitted the last final block in time, and the next is overdue. The whole chain may have paused.
+    Paused,
+    /// Late, or not at all.
+    Faulty,
 }
 
 /// Public data that any holder serves. Each variant describes the payload of its response.

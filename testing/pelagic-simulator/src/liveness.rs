@@ -206,7 +206,10 @@ struct Answers {
 
 fn read_answers(simulation: &Simulation, node: &Node) -> Option<Answers> {
     let status = node.get_status()?;
-    let mut report = read_epoch_report(&node.disk, &simulation.genesis.schedule, status.epoch).ok().flatten();
+    let mut report =
+        read_epoch_report(&node.disk, &simulation.genesis.schedule, status.epoch, status.final_height)
+            .ok()
+            .flatten();
     // These include the complaints that only this node has received.
     for ceremony in report.iter_mut().flat_map(|report| &mut report.ceremonies) {
         ceremony.disqualifications.clear();

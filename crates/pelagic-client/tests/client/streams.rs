@@ -197,3 +197,25 @@ fn refuses_an_interval_beyond_the_limit() {
     let result = client.watch_latest(MAX_MIN_INTERVAL + Duration::from_millis(1));
     assert!(matches!(result, Err(ClientError::IntervalTooLong { .. })));
 }
+
+/// The client answers each ping, so what it sends after the flood is what it has buffered.
+#[cfg(feature = "https")]
+#[tokio::test(flavor = "multi_thread")]
+async fn buffers_few_pongs_for_a_server_that_does_not_read() {
+    use std::io::{Read, Write};
+
+    const FLOOD_SIZE: usize = 48 << 20;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = create_client(&[&format!("http://{}", listener.local_addr().unwrap())]);
+    let watcher = tokio::spawn(async move { client.watch(Some(1)).next_certificate().await });
+    let mut socket =
+        listener.incoming().find_map(|stream| tungstenite::accept(stream.unwrap()).ok()).unwrap();
+    let stream = socket.get_mut();
+    let pings = [&[0x89, 125][..], &[0; 125]].concat().repeat(1 << 10);
+    (0..FLOOD_SIZE / pings.len()).for_each(|_| stream.write_all(&pings).unwrap());
+    stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    let mut pongs = Vec::new();
+    stream.read_to_end(&mut pongs).expect_err("the connection stays open");
+    assert!((1..FLOOD_SIZE / 2).contains(&pongs.len()), "{} bytes of pongs", pongs.len());
+    watcher.abort();
+}

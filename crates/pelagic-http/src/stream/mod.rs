@@ -61,7 +61,9 @@ impl StreamRequest {
         let mut subscription = Subscription::parse(query, parse_resume_height(request)?, heartbeat_interval)?;
         match &mut subscription.selection {
             Selection::Gapless { from } => *from = Some(resolve_start_height(chain, *from)?),
-            Selection::Newest { .. } => chain.get_history().and_then(|_| chain.check_ready())?,
+            Selection::Newest { .. } => {
+                chain.get_history().and_then(|_| chain.get_progress().check_ready())?
+            }
             Selection::Standby if framing == Framing::Events => {
                 return Err(ApiError::invalid_parameter("standby requires a WebSocket handshake".into()));
             }
@@ -74,12 +76,13 @@ impl StreamRequest {
 /// Returns the first height of a gapless stream: `from`, or by default the latest.
 fn resolve_start_height(chain: &ChainView, from: Option<u64>) -> Result<u64, ApiError> {
     let history = chain.get_history()?;
-    let final_height = chain.get_progress().final_height;
+    let progress = chain.get_progress();
+    let final_height = progress.final_height;
     let height = match from {
         Some(from) => chain.check_from_height(from).map(|()| from)?,
-        None => {
-            chain.check_ready().map(|()| final_height.unwrap_or(history.get_anchor().get_first_height()))?
-        }
+        None => progress
+            .check_ready()
+            .map(|()| final_height.unwrap_or(history.get_anchor().get_first_height()))?,
     };
     // A pruned height is fetched once the stream has started.
     let is_retained = height >= history.get_first_retained_height();

@@ -153,8 +153,9 @@ impl Host for ClientApiHost {
     }
 
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
+        let final_height = self.diagnose_with_timeout().await?.status.final_height;
         let read_report = move |store: &dyn Store, genesis: &Genesis| {
-            Ok(match read_epoch_report(store, &genesis.schedule, epoch)? {
+            Ok(match read_epoch_report(store, &genesis.schedule, epoch, final_height)? {
                 Some(report) => Ok(json!(report)),
                 None if epoch < u64::MAX && LogFile::has_blob(store, ControlLogId::from_epoch(epoch))? => {
                     let message = format!("the record of epoch {epoch} is still being fetched; retry later");

@@ -9,6 +9,7 @@ use std::time::Duration;
 use pelagic_certificate::CertificateBody;
 use pelagic_types::block::{Block, Orphan};
 use pelagic_types::config::FeedTiming;
+use pelagic_types::message::FeedState;
 use pelagic_types::report::FeedFault;
 
 /// Bounds the memory while a long backlog becomes final within `max_vote_delay`. It covers 5 s of 5 ms rounds.
@@ -44,21 +45,22 @@ impl ChainFeed {
         }
     }
 
-    /// Records a submitted `block`, with the `final_body` of its height if that is known. Returns whether the block is the
-    /// final one, is timely, and was not held before.
+    /// Records a submitted `block`, which `is_new_candidate` if it can become final and was not held, with the `final_body`
+    /// of its height if that is known. Returns whether the block is the final one, is timely, and was not held before.
     pub fn record_submission(
         &mut self,
         now: Duration,
         block: Block,
+        is_new_candidate: bool,
         final_body: Option<&CertificateBody>,
     ) -> bool {
-        // Repeating a final block says nothing about the chain node's progress.
-        let is_repetition = Some(block.height) <= self.highest_final_height.min(self.last_height)
-            && final_body.is_none_or(|body| body.block_hash == block.block_hash.0);
-        if !is_repetition && self.last_height.replace(block.height) != Some(block.height) {
+        let is_timely = final_body.is_some_and(|body| self.compare_block(now, block, body));
+        // Any other block may be a repetition, which says nothing about the chain node's progress.
+        let is_new = is_new_candidate || is_timely || Some(block.height) > self.last_height;
+        if is_new && self.last_height.replace(block.height) != Some(block.height) {
             self.changed_at = now;
         }
-        final_body.is_some_and(|body| self.compare_block(now, block, body))
+        is_timely
     }
 
     /// Records the final certificate `body`, and the `blocks` held at its height. Returns whether it is the highest one,
@@ -93,6 +95,24 @@ impl ChainFeed {
             (self.has_timely_block, self.missed_interval) = (true, None);
         }
         is_timely
+    }
+
+    /// Returns what the peers are told, from the arguments of [`Self::find_fault`].
+    pub fn compute_state(
+        &self,
+        now: Duration,
+        missing_height: Option<u64>,
+        has_final_height: bool,
+    ) -> FeedState {
+        let has_last_block =
+            self.last_height.is_some() && self.has_timely_block && self.missed_interval.is_none();
+        match self.find_fault(now, missing_height, has_final_height) {
+            // Before the first final height, the margin says whether the chain can start.
+            _ if !has_final_height => FeedState::Timely,
+            None => FeedState::Timely,
+            Some(FeedFault::Idle { .. }) if has_last_block => FeedState::Paused,
+            Some(_) => FeedState::Faulty,
+        }
     }
 
     /// Returns why this validator's votes would not count. `missing_height` follows the final height, if no child of the
@@ -156,7 +176,7 @@ mod tests {
         for (now, is_submission, round) in events {
             let body = CertificateBody { height: round.into(), ..body.clone() };
             if is_submission {
-                feed.record_submission(now, Block { height: body.height, ..block }, Some(&body));
+                feed.record_submission(now, Block { height: body.height, ..block }, false, Some(&body));
             } else {
                 feed.record_final(now, &body, &[]);
                 faults.push(feed.find_fault(now, Some(body.height + 1), true));
@@ -176,11 +196,11 @@ mod tests {
     #[test]
     fn repeated_final_block_is_neither_timely_again_nor_progress() {
         let (mut feed, (block, body)) = (create_feed(Duration::ZERO), create_block(7));
-        assert!(!feed.record_submission(Duration::ZERO, block, None));
+        assert!(!feed.record_submission(Duration::ZERO, block, false, None));
         assert!(feed.record_final(Duration::ZERO, &body, &[block]));
-        assert!(!feed.record_submission(ROUND_INTERVAL, block, Some(&body)));
+        assert!(!feed.record_submission(ROUND_INTERVAL, block, false, Some(&body)));
         let (earlier_block, earlier_body) = create_block(6);
-        assert!(!feed.record_submission(ROUND_INTERVAL, earlier_block, Some(&earlier_body)));
+        assert!(!feed.record_submission(ROUND_INTERVAL, earlier_block, false, Some(&earlier_body)));
         let duration = Duration::from_millis(5500);
         assert_eq!(feed.find_fault(duration - Duration::from_millis(1), Some(8), true), None);
         assert_eq!(feed.find_fault(duration, Some(8), true), Some(FeedFault::Idle { duration }));
@@ -193,7 +213,7 @@ mod tests {
         assert_eq!(feed.find_fault(Duration::ZERO, Some(8), false), None);
         feed.record_final(Duration::ZERO, &body, &[block]);
         assert_eq!(feed.find_fault(Duration::ZERO, Some(8), true), Some(FeedFault::Untested));
-        feed.record_submission(Duration::ZERO, Block { round: block.round + 1, ..block }, Some(&body));
+        feed.record_submission(Duration::ZERO, Block { round: block.round + 1, ..block }, false, Some(&body));
         assert_eq!(
             feed.find_fault(Duration::ZERO, Some(8), true),
             Some(FeedFault::OtherVersion { height: 7 })
@@ -206,7 +226,7 @@ mod tests {
             [(1, 34, false), (1, 33, true), (1, 67, true), (32, 3, false), (32, 2, true)]
         {
             let mut feed = create_feed(ROUND_INTERVAL * round_count);
-            feed.record_submission(Duration::ZERO, create_block(last_height).0, None);
+            feed.record_submission(Duration::ZERO, create_block(last_height).0, false, None);
             let expected = is_distant.then_some(FeedFault::Distant { last_height, next_height: 50 });
             assert_eq!(feed.find_fault(Duration::ZERO, Some(50), false), expected);
         }
@@ -217,7 +237,7 @@ mod tests {
         let interval = ROUND_INTERVAL * 32;
         let (mut feed, (block, body)) = (create_feed(interval), create_block(7));
         feed.record_final(Duration::ZERO, &body, &[]);
-        assert!(feed.record_submission(interval, block, Some(&body)));
+        assert!(feed.record_submission(interval, block, false, Some(&body)));
         assert_eq!(feed.find_fault(interval * 2, Some(8), true), None);
     }
 }

@@ -155,6 +155,7 @@ impl CatchUp {
             let (_, outdated_at) = *self.outdated_at.get_or_insert((head.log, now));
             let expects_seal = self.recovery.is_none() && certified_log == head.log + 1;
             if !expects_seal || context.poll_deadline(Timer::Control, outdated_at + JUMP_DELAY) {
+                self.scrubber.record_jump(head.log);
                 log.jump_to_epoch(context, objects, &certificate.body, self.history.get_source());
                 return false;
             }
@@ -221,13 +222,17 @@ impl CatchUp {
         context.trigger_timer(Timer::Agreement);
     }
 
-    /// Tells the driver the highest height to serve. One whose record is corrupt waits for its repair.
+    /// Tells the driver the highest height to serve. One whose record is corrupt waits for its repair, and one to which the
+    /// ledger has jumped waits for the next.
     pub fn publish_height(&mut self, context: &mut RootContext, replica: &mut Replica) {
         if !replica.get_ledger().is_final_height_in_history() {
             return;
         }
         let final_height = replica.get_ledger().get_final_height();
         let height = replica.get_ledger().find_final(final_height).map(|_| final_height);
+        if height.is_none() && final_height.0 >= replica.get_schedule().first_height {
+            return;
+        }
         let is_first = match self.publication {
             Publication::Awaiting(_)
                 if replica.get_signer().awaits_recovered_height(replica.get_ledger()) =>

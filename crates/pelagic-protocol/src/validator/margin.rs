@@ -3,7 +3,7 @@
 use pelagic_safety::finality::Epoch;
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::PeerId;
-use pelagic_types::message::Inventory;
+use pelagic_types::message::{FeedState, Inventory};
 use pelagic_types::report::Margin;
 
 use super::sharings::count_share_holders;
@@ -31,19 +31,26 @@ pub(super) fn compute_holder_surplus(context: &Context, replica: &Replica, peers
 pub(super) fn list_margins(context: &Context, replica: &Replica, peers: &Peers) -> Vec<Margin> {
     let mut margins = Vec::from_iter(iterate_signing_epochs(replica).map(|epoch| {
         let root = epoch.get_newest_sharing();
-        compute_margin(context, replica, peers, &epoch.committee, |_, inventory| {
-            inventory.is_ready && !inventory.lacks_blocks && inventory.sharings.contains(&root)
-        })
+        let count_members = |feed| {
+            compute_margin(context, replica, peers, &epoch.committee, |inventory| {
+                inventory.is_ready && inventory.feed == feed && inventory.sharings.contains(&root)
+            })
+        };
+        // If no member gets blocks, the chain has paused, and says nothing against those that had its last one.
+        let margin = count_members(FeedState::Timely);
+        if margin.value > -(epoch.committee.get_quorum() as i32) {
+            margin
+        } else {
+            count_members(FeedState::Paused)
+        }
     }));
     let (log, next_height) = (replica.get_log(), replica.get_ledger().get_final_height() + 1);
     let roster = log.get_roster().filter(|_| is_registration_open(log, replica.get_schedule(), next_height));
-    // An absent joiner may lack a floor. One that is present before the Open registers a fresh one.
-    margins.extend(roster.or(log.get_running().map(|running| &running.receivers)).map(|receivers| {
-        compute_margin(context, replica, peers, receivers, |peer, inventory| {
-            inventory.is_ready
-                || (roster.is_some() && log.get_current_epoch().committee.find_index(peer).is_none())
-        })
-    }));
+    margins.extend(
+        roster.or(log.get_running().map(|running| &running.receivers)).map(|receivers| {
+            compute_margin(context, replica, peers, receivers, |inventory| inventory.is_ready)
+        }),
+    );
     margins
 }
 
@@ -52,7 +59,7 @@ pub(super) fn compute_archive_margin(context: &Context, replica: &Replica, peers
     let (committee, epoch_count) =
         (&replica.get_certifying_epoch().committee, replica.get_ledger().count_archive_epochs());
     let holds_archive =
-        |_: &PeerId, claim: &Inventory| claim.stored_epoch_count >= epoch_count && !claim.sharings.is_empty();
+        |claim: &Inventory| claim.stored_epoch_count >= epoch_count && !claim.sharings.is_empty();
     compute_margin(context, replica, peers, committee, holds_archive).value
 }
 
@@ -62,14 +69,14 @@ fn compute_margin(
     replica: &Replica,
     peers: &Peers,
     committee: &Committee,
-    predicate: impl Fn(&PeerId, &Inventory) -> bool,
+    predicate: impl Fn(&Inventory) -> bool,
 ) -> Margin {
     let is_own_counted = committee.find_member(&context.own_keys).is_some()
-        && predicate(&context.own_peer, &replica.get_signer().build_inventory());
+        && predicate(&replica.get_signer().build_inventory());
     let is_current =
         |peer: &PeerId| !peers.has_missed_probe(context.now, peer) && !peers.has_stale_inventory(peer);
     let claims = peers.iterate_claims(context, committee);
-    let counted = claims.filter(|(peer, inventory)| predicate(peer, inventory) && is_current(peer));
+    let counted = claims.filter(|(peer, inventory)| predicate(inventory) && is_current(peer));
     let peers = Vec::from_iter(counted.map(|(peer, _)| peer));
     Margin { value: peers.len() as i32 + i32::from(is_own_counted) - committee.get_quorum() as i32, peers }
 }

@@ -7,12 +7,11 @@ use pelagic_safety::readiness::{
     StorageFacts,
 };
 use pelagic_types::identifiers::{ControlLogId, PeerId};
-use pelagic_types::message::{Inventory, PeerStatus};
-use pelagic_types::report::{FeedFault, State, UnreadyReason};
+use pelagic_types::message::{FeedState, Inventory, PeerStatus};
+use pelagic_types::report::{State, UnreadyReason};
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
 use super::margin::compute_archive_margin;
-use super::observer::has_final_height;
 use crate::ceremony::dkg::Ceremonies;
 use crate::ceremony::reconfiguration::{ControlLog, is_registration_scheduled, list_entry_candidates};
 use crate::context::Context;
@@ -28,7 +27,7 @@ pub(super) struct ReadinessView<'a> {
     pub state: State,
     pub disk_stall: Option<UnreadyReason>,
     pub has_intact_blobs: bool,
-    pub feed_fault: Option<FeedFault>,
+    pub feed: FeedState,
 }
 
 #[derive(Default)]
@@ -112,8 +111,7 @@ impl Readiness {
             state: view.state,
             phase: self.settlement.get_phase(),
             is_member: view.replica.get_log().get_current_epoch().own_index.is_some(),
-            // Before the first final height, the margin says whether the chain can start.
-            lacks_blocks: view.feed_fault.is_some() && has_final_height(view.replica),
+            feed: view.feed,
             log: self.collect_log_facts(view),
             keys: self.collect_key_facts(view),
             storage: collect_storage_facts(view, self.archive_custody),
@@ -187,7 +185,7 @@ impl Readiness {
         // Every member lacks a share after each Activate, which its earlier claim already shows.
         let is_implied = matches!(reasons.first(), Some(UnreadyReason::MissingShare { .. }));
         if (self.claim.is_ready != previous.is_ready && !is_implied)
-            || self.claim.lacks_blocks != previous.lacks_blocks
+            || self.claim.feed != previous.feed
             // The step at the end of each epoch reaches the peers with the next share.
             || !(previous.stored_epoch_count..=previous.stored_epoch_count + 1).contains(&self.claim.stored_epoch_count)
             || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))

@@ -66,8 +66,12 @@ mod tests {
         epochs.insert_epoch(log, fixture.genesis.committee.clone(), SHARING, &leaver_keys);
         epochs.record_final(&certificate.body);
         ledger.insert_certificate(certificate);
-        let valid =
-            Inventory { sharings: vec![SHARING], stored_epoch_count: 2, is_ready: true, lacks_blocks: false };
+        let valid = Inventory {
+            sharings: vec![SHARING],
+            stored_epoch_count: 2,
+            is_ready: true,
+            ..Inventory::default()
+        };
         for (third_claim, expected) in [
             (Inventory { sharings: Vec::new(), ..valid }, None),
             (Inventory { stored_epoch_count: 1, ..valid.clone() }, None),

@@ -10,6 +10,7 @@ mod settlement;
 mod tests;
 
 use pelagic_types::identifiers::LogPosition;
+use pelagic_types::message::FeedState;
 use pelagic_types::report::{CeremonyKind, State, UnreadyReason};
 
 pub use self::archive::ArchiveCustody;
@@ -22,8 +23,8 @@ pub struct ReadinessFacts {
     pub phase: SettlementPhase,
     /// Whether the newest committee lists this validator.
     pub is_member: bool,
-    /// Whether the chain node fails to submit blocks in time. Such a validator is correct, but no margin counts it.
-    pub lacks_blocks: bool,
+    /// It affects only the margin.
+    pub feed: FeedState,
     pub log: LogFacts,
     pub keys: KeyFacts,
     pub storage: StorageFacts,

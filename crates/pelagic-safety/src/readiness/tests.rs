@@ -13,7 +13,7 @@ fn list_reasons(change: impl FnOnce(&mut ReadinessFacts)) -> Vec<UnreadyReason> 
         state: State::Active,
         phase: SettlementPhase::Settled { head: HEAD },
         is_member: true,
-        lacks_blocks: false,
+        feed: FeedState::Timely,
         log: LogFacts { head: HEAD, ..LogFacts::default() },
         keys: KeyFacts { has_any_share: true, ..KeyFacts::default() },
         storage: StorageFacts { has_synced_history: true, has_intact_blobs: true, ..StorageFacts::default() },

@@ -293,18 +293,22 @@ fn two_roster_orders_are_named_before_the_epoch_carries_over() {
 }
 
 #[test]
-fn lost_journal_causes_evidence_only_if_the_node_starts_while_its_height_is_open() {
+fn only_an_old_journal_causes_evidence_and_only_while_its_height_is_open() {
     let mut chain = ManualChain::start(&format!("--validators 7 {LONG_EPOCH}"));
-    for (index, awaited_height_count) in [(6, 16), (5, 0)] {
+    for (index, is_rollback, awaited_height_count) in [(6, true, 16), (4, false, 0), (5, true, 0)] {
         let [block, sibling] = [0, 1].map(|branch| create_child(&chain.tip, branch));
         let node = chain.nodes[index].clone();
+        chain.processes[index].stop(Signal::TERM);
+        let paths = ["journal-0", "journal-1", "format.json"].map(|name| node.data_directory.join(name));
+        let old_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+        chain.processes[index] = node.restart();
         node.submit_block(&sibling);
         wait_for_members(&chain.nodes[0], "the vote arrives", |members| {
             members[index]["last_vote_height"] == block.height
         });
         chain.processes[index].stop(Signal::KILL);
-        for name in ["journal-0", "journal-1", "format.json"] {
-            fs::remove_file(node.data_directory.join(name)).unwrap();
+        for (contents, path) in old_files {
+            if is_rollback { fs::write(path, contents) } else { fs::remove_file(path) }.unwrap();
         }
         (0..awaited_height_count).for_each(|_| chain.finalize_block(6));
         chain.processes[index] = node.restart();

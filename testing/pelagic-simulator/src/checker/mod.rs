@@ -153,6 +153,9 @@ impl Checker {
                 self.publications.check_height(cluster, index, *height);
                 self.timing.check_latency(cluster, &self.log, index, *height);
             }
+            Effect::CaughtUp if !cluster.nodes[index].is_dishonest() => {
+                self.publications.check_catch_up(cluster, index);
+            }
             Effect::SaveAnchor(anchor) => {
                 self.log.check_group_key(anchor.get_group_public_key().to_bytes(), cluster.genesis);
             }

@@ -24,4 +24,14 @@ impl Publications {
         assert!(height >= minimum, "P5: node {index} published height {height} after {minimum} was served");
         self.highest_published = self.highest_published.max(height);
     }
+
+    /// A node that has caught up calls each height above its published one `not_final`, so none of those may have been served.
+    pub fn check_catch_up(&self, cluster: Cluster<'_>, index: usize) {
+        let published_height = cluster.nodes[index].get_published_height();
+        let minimum = self.minimum_heights.get(&index).copied().unwrap_or(0);
+        assert!(
+            published_height.unwrap_or(0) >= minimum,
+            "P5: node {index} caught up at height {published_height:?} after {minimum} was served"
+        );
+    }
 }

@@ -309,7 +309,9 @@ fn epoch_is_readable_without_the_source_of_a_refreshed_sharing() {
 fn assert_epoch_is_readable(simulation: &Simulation) {
     let store = simulation.nodes[3].get_store();
     let has_identities = read_sealed_identities(store, 1).unwrap().is_some();
-    let has_report = read_epoch_report(store, &simulation.genesis.schedule, 1).unwrap().is_some();
+    let has_report = read_epoch_report(store, &simulation.genesis.schedule, 1, simulation.get_final_height())
+        .unwrap()
+        .is_some();
     assert!(
         has_identities && has_report,
         "epoch 1: has_identities {has_identities}, has_report {has_report}"
@@ -322,7 +324,14 @@ fn epoch_report_after_a_jump_lists_the_ceremony_before_a_refresh() {
     simulation.start_node(3);
     simulation.advance_time(Duration::from_secs(10));
     for node in &simulation.nodes {
-        let report = read_epoch_report(node.get_store(), &simulation.genesis.schedule, 1).unwrap().unwrap();
+        let report = read_epoch_report(
+            node.get_store(),
+            &simulation.genesis.schedule,
+            1,
+            simulation.get_final_height(),
+        )
+        .unwrap()
+        .unwrap();
         let kinds = Vec::from_iter(report.ceremonies.iter().map(|ceremony| ceremony.kind));
         assert_eq!(kinds, [CeremonyKind::Genesis, CeremonyKind::Refresh]);
     }

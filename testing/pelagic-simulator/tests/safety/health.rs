@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::FeedFault;
+use pelagic_protocol::types::message::Message;
+use pelagic_protocol::{Block, Bytes, FeedFault, State};
 use pelagic_simulator::{Parameters, Simulation};
 
-use crate::support::{TIMEOUT, is_ready, start_joiner};
+use crate::support::{TIMEOUT, is_ready, replace_member, start_joiner, stop_chain_at};
 
 /// Returns seven members, whose quorum is five, after 10 s of blocks.
 fn create_simulation() -> Simulation {
@@ -52,6 +53,58 @@ fn margin_drops_a_running_member_whose_chain_node_stops_or_is_late() {
     assert!(matches!(get_feed_fault(&simulation, 5), Some(FeedFault::Idle { .. })));
     assert!(matches!(get_feed_fault(&simulation, 6), Some(FeedFault::Late { .. })));
     assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(0); 2]);
+}
+
+#[test]
+fn margin_survives_a_pause_of_the_whole_chain() {
+    let mut simulation = create_simulation();
+    simulation.nodes[6].block_delay = None;
+    stop_chain_at(&mut simulation, 24);
+    simulation.advance_time(Duration::from_secs(10));
+    assert!(matches!(get_feed_fault(&simulation, 0), Some(FeedFault::Idle { .. })));
+    assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(1); 2]);
+}
+
+#[test]
+fn margin_is_negative_if_stopped_chain_nodes_stall_finality() {
+    let mut simulation = create_simulation();
+    (4..7).for_each(|index| simulation.nodes[index].block_delay = None);
+    simulation.advance_time(Duration::from_secs(10));
+    assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(-1); 2]);
+}
+
+#[test]
+fn repeated_blocks_of_a_lost_fork_are_no_progress() {
+    let mut simulation = create_simulation();
+    stop_chain_at(&mut simulation, 24);
+    for _ in 0..10 {
+        for height in 23..=26 {
+            let [block_hash, parent_hash] = [height, height - 1].map(|height| Bytes([height as u8; 32]));
+            simulation.submit_block(0, Block { height, round: height, block_hash, parent_hash }).unwrap();
+        }
+        simulation.advance_time(Duration::from_secs(1));
+    }
+    assert!(matches!(get_feed_fault(&simulation, 0), Some(FeedFault::Idle { .. })));
+}
+
+#[test]
+fn margin_counts_no_joiner_that_is_recovering() {
+    let mut simulation = crate::support::create_simulation(40);
+    let joiner = simulation.add_joiner();
+    simulation.set_message_filter(move |envelope| {
+        envelope.recipient != joiner
+            || envelope.sender == 0
+            || !matches!(Message::decode(&envelope.payload), Ok(Message::Status(_)))
+    });
+    replace_member(&mut simulation, 1, 3, joiner);
+    simulation.advance_time(Duration::from_secs(10));
+    simulation.parameters.max_backlog = 1;
+    let count_margins =
+        |simulation: &Simulation| simulation.nodes[0].get_status().unwrap().diagnostics.margins.len();
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_margins(simulation) == 2));
+    let status = simulation.nodes[0].get_status().unwrap();
+    assert_eq!(simulation.nodes[joiner].get_status().unwrap().state, State::Recovering);
+    assert!(!status.diagnostics.margins[1].peers.contains(&simulation.nodes[joiner].get_peer()));
 }
 
 /// The quorum of the other five always forms first, so neither member is in any bitmap.

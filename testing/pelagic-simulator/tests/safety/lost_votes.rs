@@ -58,6 +58,35 @@ fn restored_member_repeats_no_lost_vote_for_another_block() {
 }
 
 #[test]
+fn wiped_member_casts_no_second_vote_in_view_0() {
+    const WIPED: usize = 1;
+    let mut simulation = create_simulation(48);
+    let parent_hash = simulation.get_certified_hash(2).unwrap();
+    let [first, second] =
+        [1, 2].map(|byte| Block { height: 3, round: 5, block_hash: Bytes([byte; 32]), parent_hash });
+    simulation.submit_block(WIPED, first).unwrap();
+    simulation.advance_time(Duration::from_millis(100));
+    simulation.wipe_disk(WIPED);
+    // The second start finds the journal of the first.
+    for _ in 0..2 {
+        simulation.crash_node(WIPED);
+        simulation.start_node(WIPED);
+        simulation.advance_time(STEP_DURATION);
+        simulation.submit_block(WIPED, second).unwrap();
+        simulation.advance_time(STEP_DURATION);
+    }
+    for node in &simulation.nodes {
+        assert_eq!(node.get_store().list_blobs("offense-").unwrap(), [""; 0]);
+    }
+    // The quorum needs the wiped member, which votes in view 2.
+    simulation.crash_node(0);
+    for index in 2..4 {
+        simulation.submit_block(index, second).unwrap();
+    }
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() == Some(3)));
+}
+
+#[test]
 fn member_passes_on_a_quorum_with_its_lost_vote() {
     const RESTORED: usize = 2;
     let mut simulation = create_simulation(48);

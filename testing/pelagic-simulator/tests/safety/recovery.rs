@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pelagic_protocol::State;
-use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, PeerStatus, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, PeerStatus, Request, Subject};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
@@ -154,4 +154,44 @@ fn has_receipt(message: &Message) -> bool {
         },
         _ => matches!(message, Message::Status(_) | Message::Response { .. }),
     }
+}
+
+/// The restarted member awaits a height, and is cut off until the next epoch. It then jumps to the handoff height, which
+/// the backfill stores before any later height arrives.
+#[test]
+fn jump_to_a_handoff_height_yields_no_latest_below_the_served_heights() {
+    const LONG_EPOCH_LENGTH: u64 = 120;
+    let mut simulation = create_simulation(LONG_EPOCH_LENGTH);
+    stop_chain_at(&mut simulation, 10);
+    simulation.crash_node(RESTARTED);
+    stop_chain_at(&mut simulation, 20);
+    simulation.set_message_filter(|envelope| {
+        let message = Message::decode(&envelope.payload).unwrap();
+        envelope.recipient != RESTARTED || matches!(message, Message::Status(_) | Message::Refusal(_))
+    });
+    simulation.start_node(RESTARTED);
+    let has_recovered = |simulation: &Simulation| {
+        simulation.nodes[RESTARTED].get_status().is_some_and(|status| status.state != State::Recovering)
+    };
+    assert!(simulation.run_until(TIMEOUT, has_recovered));
+    assert_eq!(simulation.nodes[RESTARTED].get_published_height(), None);
+
+    simulation.set_message_filter(|envelope| ![envelope.sender, envelope.recipient].contains(&RESTARTED));
+    stop_chain_at(&mut simulation, LONG_EPOCH_LENGTH + 5);
+    simulation.set_message_filter(|envelope| match Message::decode(&envelope.payload).unwrap() {
+        _ if envelope.recipient != RESTARTED => true,
+        Message::Response { request: Request::History { from_height, .. }, .. } => {
+            from_height.0 <= LONG_EPOCH_LENGTH
+        }
+        Message::Response { request: Request::Decision(_) | Request::Object(_), .. } => false,
+        _ => true,
+    });
+    let has_handoff_height =
+        |simulation: &Simulation| simulation.nodes[RESTARTED].read_certificate(LONG_EPOCH_LENGTH).is_some();
+    assert!(simulation.run_until(TIMEOUT, has_handoff_height));
+    simulation.advance_time(Duration::from_secs(1));
+    assert!(wait_for_progress(&mut simulation));
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        simulation.nodes[RESTARTED].get_published_height() > Some(LONG_EPOCH_LENGTH + 5)
+    }));
 }

@@ -30,7 +30,9 @@ fn corrupt_blobs(simulation: &mut Simulation, index: usize, prefix: &str) {
 }
 
 fn read_report(simulation: &Simulation, index: usize, epoch: u64) -> Option<EpochReport> {
-    read_epoch_report(simulation.nodes[index].get_store(), &simulation.genesis.schedule, epoch).unwrap()
+    let node = &simulation.nodes[index];
+    let final_height = node.get_status().unwrap().final_height;
+    read_epoch_report(node.get_store(), &simulation.genesis.schedule, epoch, final_height).unwrap()
 }
 
 /// [`DISHONEST`] stops once the log of epoch 0 has `decision_count` entries. The newest blob with `prefix` then becomes
@@ -191,6 +193,24 @@ fn member_completes_the_log_whose_handoff_it_has_missed() {
     simulation.start_node(ABSENT);
     simulation.advance_time(2 * FAULT_INTERVAL);
     assert_eq!(read_report(&simulation, ABSENT, 0), Some(read_report(&simulation, 0, 0).unwrap()));
+}
+
+#[test]
+fn report_of_the_epoch_that_a_jump_has_left_is_complete_or_absent() {
+    const EPOCH: u64 = 5;
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    stop_chain_at(&mut simulation, EPOCH * EPOCH_LENGTH + 2);
+    simulation.crash_node(ABSENT);
+    stop_chain_at(&mut simulation, (EPOCH + 2) * EPOCH_LENGTH + 2);
+    let expected = read_report(&simulation, 0, EPOCH).unwrap();
+    simulation.start_node(ABSENT);
+    let has_jumped = |simulation: &Simulation| {
+        simulation.nodes[ABSENT].get_status().unwrap().final_height > Some((EPOCH + 1) * EPOCH_LENGTH)
+    };
+    assert!(simulation.run_until(TIMEOUT, has_jumped));
+    assert_eq!(read_report(&simulation, ABSENT, EPOCH), None);
+    simulation.advance_time(Duration::from_secs(10));
+    assert_eq!(read_report(&simulation, ABSENT, EPOCH), Some(expected));
 }
 
 #[test]

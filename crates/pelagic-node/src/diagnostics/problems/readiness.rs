@@ -60,7 +60,7 @@ impl Observations {
             ),
             UnreadyReason::UnseenVotes => (
                 RESTORING,
-                "this node may have voted up to 16 heights ahead before its start, and awaits their finality".into(),
+                "this node may have voted on the next heights before its start, and awaits their finality".into(),
             ),
             UnreadyReason::OpenCeremony => {
                 (RESTORING, "this node awaits the end of the ceremony that was running at its start".into())

@@ -37,7 +37,7 @@ fn is_seal(entry: &Entry, is_refreshing: &mut bool) -> bool {
 }
 
 /// Returns whether `file` ends before its seal, as a jump over the rest of its epoch leaves it. Its entries must be stored.
-pub(super) fn lacks_seal(store: &dyn Store, file: &LogFile) -> io::Result<bool> {
+pub(crate) fn lacks_seal(store: &dyn Store, file: &LogFile) -> io::Result<bool> {
     let (mut is_refreshing, mut is_sealed) = (false, false);
     for (_, hash) in file.decisions.iter().filter_map(QuorumCertificate::get_decision) {
         is_sealed = is_seal(&*Entry::read_from(store, hash, Origin::OwnStore)?, &mut is_refreshing);

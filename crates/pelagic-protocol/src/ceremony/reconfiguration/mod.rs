@@ -19,6 +19,7 @@ pub(crate) use candidates::{Candidates, EntryKind};
 pub(crate) use draft_source::{DraftSource, Preparation};
 pub(crate) use endorsement::DraftChecked;
 pub(crate) use log::{ControlLog, LogWritten};
+pub(crate) use log_repair::lacks_seal;
 pub(crate) use rank::compute_endorsement_delay;
 pub(crate) use schedule::{
     OpenPlan, SharingAge, find_upcoming_handoff, is_overdue, is_registration_open, is_registration_scheduled,

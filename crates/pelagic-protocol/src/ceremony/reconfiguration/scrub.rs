@@ -50,12 +50,19 @@ pub(crate) struct Scrubber {
     damage: Option<Damage>,
     is_job_running: bool,
     next_pass_at: Duration,
+    /// The log that a jump leaves without its seal.
+    skipped_log: Option<ControlLogId>,
 }
 
 impl Scrubber {
     /// Returns whether the last pass found the live logs and objects intact, or they have been replaced since.
     pub fn is_intact(&self) -> bool {
         self.damage.as_ref().is_some_and(|damage| damage.live_objects.is_empty())
+    }
+
+    /// Starts a pass at `log` as soon as a jump has left it.
+    pub fn record_jump(&mut self, log: ControlLogId) {
+        self.skipped_log = Some(log);
     }
 
     /// Starts a pass if one is due, and continues the repairs.
@@ -67,10 +74,13 @@ impl Scrubber {
         objects: &mut Objects,
         downloader: &mut Downloader,
     ) {
-        if !self.is_job_running && context.now >= self.next_pass_at {
+        let skipped_log =
+            self.skipped_log.take_if(|skipped| !self.is_job_running && *skipped < log.get_head().log);
+        if !self.is_job_running && (skipped_log.is_some() || context.now >= self.next_pass_at) {
             (self.is_job_running, self.next_pass_at) = (true, context.now + SCRUB_INTERVAL);
             let (live_files, genesis) = (log.list_files(), context.genesis.clone());
-            let next_log = self.damage.as_ref().map(|damage| damage.next_log).unwrap_or_default();
+            let next_log =
+                skipped_log.or(self.damage.as_ref().map(|damage| damage.next_log)).unwrap_or_default();
             let undecided_entries = signer.list_signed_entries(log.get_head());
             context.spawn_job(JobQueue::Storage, move |store| {
                 find_damage(store, &genesis, &live_files, &undecided_entries, next_log)

@@ -1,0 +1,21 @@
+# The margin counted members that could not sign, and none in a pause
+
+**Found by** a model testing membership, on processes. The pause was a known cost of [counting voters](../design/counting-voters.md).
+
+## A recovering joiner
+
+- **Symptom.** A joiner that reached two of four members counted. After the one stop that the margin allowed, the epoch carried over.
+- **Cause.** Before the Open, every present joiner counted, since it could still register. One that is recovering cannot.
+- **Fix.** The exception is deleted: a joiner counts once it claims readiness, as the runbook said.
+- **Cost.** A joiner that starts once the receivers can register lowers the margin until its ceremony has ended.
+- **Test.** `margin_counts_no_joiner_that_is_recovering`.
+
+## A pause of the chain
+
+- **Symptom.** Five seconds into a pause, every margin was `-q`.
+- **Cause.** A member cannot tell a pause from a stopped chain node, and claimed to lack blocks in both. But its peers can: in a pause, nobody gets blocks.
+- **Fix.** The inventory has a third state, `Paused`: the last final block came in time, and the next is overdue. Those members count if no member is `Timely`.
+  If stopped chain nodes stall finality, the other members hold the next block and stay `Timely`, so the margin is still negative.
+- **Rejected.** Deciding by the own chain node: a member whose chain node is among the stopped ones would report a full margin in a stall.
+- **Cost.** The margin dips while the members change state, at the start and the end of a pause. `/readyz` is still 503 in a pause.
+- **Tests.** `margin_survives_a_pause_of_the_whole_chain`, and `margin_is_negative_if_stopped_chain_nodes_stall_finality` for the other side.
