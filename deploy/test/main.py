@@ -190,10 +190,10 @@ class Scenario:
         self.finalize_height(last_height + 1)
         wait_for_minimum(CLIENT_PORT, "final_height", last_height + 1)
         VALIDATOR_RECOVERY.run_block(4, **variables)
-        old_secrets = Path(f"/var/lib/pelagic-{last_height}/data/secrets-{last_height}")
+        old_secrets = Path(f"/var/lib/pelagic-{last_height}/data/secrets/old.{last_height}")
         assert list(old_secrets.glob("share-*"))
         VALIDATOR_RECOVERY.run_block(5, **variables)
-        assert not list(old_secrets.iterdir())
+        assert not old_secrets.exists()
 
         RELAY_RECOVERY.run_block(0)
         assert "height 2," in CLIENT_RECOVERY.run_block(0)

@@ -182,23 +182,44 @@ fn new_anchor_follows_a_chain_that_has_left_its_certificates() {
 
 #[test]
 fn documented_commands_erase_only_the_old_shares_of_any_data_directory() {
+    assert_only_new_share_remains(
+        &["env"],
+        &[
+            "mkdir -p state/data",
+            "mkdir -p state volume; ln -s ../volume state/data",
+            "mkdir -p volume/data; ln -s volume state",
+            "mkdir -p state volume; data_directory=volume",
+            "mkdir -p state/data volume; ln -s ../../volume state/data/secrets",
+        ],
+    );
+}
+
+#[test]
+#[ignore = "needs root"]
+fn documented_commands_erase_only_the_old_shares_of_a_mount() {
+    assert_only_new_share_remains(
+        &["unshare", "--mount"],
+        &[
+            "mkdir -p state/data/secrets; mount -t tmpfs volume state/data/secrets",
+            "mkdir -p state; mountpoint -q state || mount -t tmpfs volume state; mkdir state/data",
+        ],
+    );
+}
+
+/// Runs steps 3 and 7 under `launcher`, after each of `layouts`, which are shell commands.
+fn assert_only_new_share_remains(launcher: &[&str], layouts: &[&str]) {
     let page = include_str!("../../../../docs/disaster-recovery.md")
-        .replace("/var/lib/pelagic", "state")
+        .replace("/var/lib/pelagic", "${PWD}/state")
         .replace("/etc/pelagic/", "");
     let blocks = page.split("```sh").skip(1).map(|text| text.split("```").next().unwrap());
     let [move_commands, erase_commands] =
         ["mkdir", "shred"].map(|command| blocks.clone().find(|block| block.contains(command)).unwrap());
-    for setup_commands in [
-        "mkdir -p state/data",
-        "mkdir -p state volume; ln -s ../volume state/data",
-        "mkdir -p volume/data; ln -s volume state",
-        "mkdir -p state volume; data_directory=volume",
-    ] {
+    for setup_commands in layouts {
         // The new network gets the same layout.
         let script = format!(
             r#"{setup_commands}
             secrets=${{data_directory:-state/data}}/secrets
-            mkdir credentials $secrets
+            mkdir -p credentials $secrets
             touch credentials/identity.json credentials/chain-token state/first-start.json $secrets/share-old
             {move_commands}
             {setup_commands}
@@ -208,8 +229,9 @@ fn documented_commands_erase_only_the_old_shares_of_any_data_directory() {
             find . -regex '.*/\(share\|first\)-.*' -printf %f"#
         );
         let workspace = Workspace::new();
-        let output = Command::new("bash")
-            .args(["-euc", &script])
+        let output = Command::new(launcher[0])
+            .args(&launcher[1..])
+            .args(["bash", "-euc", &script])
             .env("last_height", "5")
             .current_dir(workspace.join("."))
             .output()
