@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_types::bytes::Bytes;
+use pelagic_types::identifiers::PeerId;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
@@ -17,13 +18,16 @@ use crate::files::{
 use crate::secrets::{erase_file, recover_temporary_file};
 
 const FILE_NAME: &str = "first-start.json";
-const VERSION: u32 = 1;
+/// Version 1 lacks `transport_key`.
+const VERSION: u32 = 2;
 
 /// What a validator gets for its first start on a chain.
 pub struct FirstStart {
     /// The content of the first floor. It is random, so that the erasure record can tell it from any other.
     pub floor: SecretScalar,
-    /// Whether no node has used the identity keys before.
+    /// The identity for which `keygen` wrote the file. Version 1 names none.
+    pub transport_key: Option<PeerId>,
+    /// Whether no node has used the keys of `transport_key` before.
     pub has_new_keys: bool,
     /// A founder's launch key.
     pub launch_key: Option<SecretScalar>,
@@ -33,6 +37,7 @@ pub struct FirstStart {
 #[serde(deny_unknown_fields)]
 struct FirstStartFile {
     version: u32,
+    transport_key: Option<PeerId>,
     floor: Bytes<32>,
     has_new_keys: bool,
     launch_secret_key: Option<Bytes<32>>,
@@ -46,9 +51,24 @@ impl Drop for FirstStartFile {
 
 impl FirstStart {
     /// Generates the secrets, with a launch key if the validator `is_founder`.
-    pub fn generate(is_founder: bool, has_new_keys: bool, rng: &mut RandomGenerator) -> Self {
+    pub fn generate(
+        transport_key: PeerId,
+        is_founder: bool,
+        has_new_keys: bool,
+        rng: &mut RandomGenerator,
+    ) -> Self {
         let launch_key = is_founder.then(|| SecretScalar::generate(rng));
-        Self { floor: SecretScalar::generate(rng), has_new_keys, launch_key }
+        Self {
+            floor: SecretScalar::generate(rng),
+            transport_key: Some(transport_key),
+            has_new_keys,
+            launch_key,
+        }
+    }
+
+    /// Returns whether the file names another identity than `transport_key`.
+    pub fn is_foreign(&self, transport_key: PeerId) -> bool {
+        self.transport_key.is_some_and(|key| key != transport_key)
     }
 
     /// Returns the path of the file beside `identity_path`.
@@ -64,6 +84,7 @@ impl FirstStart {
         }
         let file = FirstStartFile {
             version: VERSION,
+            transport_key: self.transport_key,
             floor: Bytes(*self.floor.to_bytes()),
             has_new_keys: self.has_new_keys,
             launch_secret_key: self.launch_key.as_ref().map(|key| Bytes(*key.to_bytes())),
@@ -83,8 +104,8 @@ impl FirstStart {
         }
         let file = read_secret_json_file::<FirstStartFile>(&path, "the file that `pelagic keygen` writes");
         let Some(file) = allow_missing(file)? else { return Ok(None) };
-        if file.version != VERSION {
-            let reason = format!("version {} is unsupported; expected {VERSION}", file.version);
+        if !(1..=VERSION).contains(&file.version) {
+            let reason = format!("version {} is unsupported; expected 1 to {VERSION}", file.version);
             return Err(FileError::invalid(&path, reason));
         }
         let parse_scalar = |field: &str, bytes: &Bytes<32>| {
@@ -95,7 +116,8 @@ impl FirstStart {
             file.launch_secret_key.as_ref().map(|key| parse_scalar("launch_secret_key", key)).transpose()?;
         Ok(Some(Self {
             floor: parse_scalar("floor", &file.floor)?,
-            has_new_keys: file.has_new_keys,
+            transport_key: file.transport_key,
+            has_new_keys: file.has_new_keys && file.transport_key.is_some(),
             launch_key,
         }))
     }

@@ -18,7 +18,7 @@ use pelagic_node::identity_file::{create_identity_file, read_identity_file};
 use pelagic_node::{NodeConfig, create_random_generator};
 use pelagic_protocol::types::identity::MAX_SEQUENCE;
 use pelagic_protocol::{
-    Hash, IdentityKeys, IdentityScope, LaunchKey, PublicIdentity, check_peer_address, check_staker,
+    Hash, IdentityKeys, IdentityScope, LaunchKey, PeerId, PublicIdentity, check_peer_address, check_staker,
     is_valid_address,
 };
 
@@ -146,7 +146,13 @@ fn write_validator_files(arguments: &KeygenArguments, unpublished_keys: &mut Vec
     };
     write_missing_files(arguments, &config, &paths, rng)?;
     let Some(SignedFields { genesis_hash, staker, sequence }) = fields else { return Ok(()) };
-    let scope = prepare_first_start(&paths.identity, genesis_hash, !arguments.reuse_keys, rng)?;
+    let scope = prepare_first_start(
+        &paths.identity,
+        keys.derive_peer_id(),
+        genesis_hash,
+        !arguments.reuse_keys,
+        rng,
+    )?;
     let identity = keys.sign_identity(address, scope, staker, sequence);
     replace_file_for_owner(&public_path, &encode_json(&identity))?;
     unpublished_keys.clear();
@@ -273,6 +279,13 @@ fn write_missing_files(
     let config_path = arguments.directory.join(CONFIG_FILE);
     if !path_exists(&config_path)? {
         replace_file_for_owner(&config_path, config.encode_toml().as_bytes())?;
+        if arguments.reuse_keys {
+            print_notice(&format!(
+                "{} has the defaults. Before a start, restore each setting that the lost one had, above all data_directory, \
+                 sentries and wrapping_key_command.",
+                config_path.display()
+            ));
+        }
     }
     if let Some(genesis_path) = &arguments.genesis
         && !path_exists(&paths.genesis)?
@@ -286,6 +299,7 @@ fn write_missing_files(
 /// node has taken over stays, since a genesis file may list it.
 fn prepare_first_start(
     identity_path: &Path,
+    transport_key: PeerId,
     genesis_hash: Option<Hash>,
     has_new_keys: bool,
     rng: &mut RandomGenerator,
@@ -293,15 +307,23 @@ fn prepare_first_start(
     if let Some(genesis_hash) = genesis_hash {
         // Used keys get their floor from the committee (M4).
         if has_new_keys {
-            FirstStart::generate(false, true, rng).write_to(identity_path)?;
+            FirstStart::generate(transport_key, false, true, rng).write_to(identity_path)?;
         }
         return Ok(IdentityScope::Chain(genesis_hash));
     }
     let launch_key = match FirstStart::read_from(identity_path)? {
+        Some(file) if file.is_foreign(transport_key) => bail!(
+            "{} belongs to other keys; erase it if they are unused",
+            FirstStart::locate_file(identity_path).display()
+        ),
         Some(FirstStart { launch_key: Some(launch_key), .. }) => launch_key,
         unused => {
-            let first_start =
-                FirstStart::generate(true, has_new_keys || unused.is_some_and(|file| file.has_new_keys), rng);
+            let first_start = FirstStart::generate(
+                transport_key,
+                true,
+                has_new_keys || unused.is_some_and(|file| file.has_new_keys),
+                rng,
+            );
             first_start.write_to(identity_path)?;
             first_start.launch_key.expect("a founder has a launch key")
         }

@@ -14,6 +14,11 @@ pub(super) fn import_first_start(
     has_anchor: bool,
 ) -> Result<(), NodeError> {
     let Some(first_start) = FirstStart::read_from(&config.identity_file)? else { return Ok(()) };
+    if first_start.is_foreign(local.owner.transport_key) {
+        let path = FirstStart::locate_file(&config.identity_file);
+        tracing::warn!(path = %path.display(), "ignoring a file of other keys than identity_file; erase it if they are unused");
+        return Ok(());
+    }
     let launch_key = first_start.launch_key.as_ref().filter(|key| {
         is_listed_launch_key(
             &local.genesis,

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use pelagic_node::files::create_secret_file;
 use serde_json::{Value, json};
 
 use crate::shares::{JOINER, hand_off_to_absent_joiner};
@@ -155,4 +156,23 @@ fn member_moves_without_a_restart_and_leaver_returns_without_its_data_or_a_new_i
     network.kill_nodes([JOINER, 3]);
     network.start_nodes([LEAVER]);
     network.finalize_height(2 * EPOCH_LENGTH + 2);
+}
+
+#[test]
+fn used_identity_takes_no_floor_from_the_first_start_of_other_keys() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    network.kill_nodes(0..4);
+    let path = network.locate_file(0, "first-start.json");
+    let current: Value =
+        serde_json::from_slice(&fs::read(network.locate_file(4, "first-start.json")).unwrap()).unwrap();
+    let unnamed =
+        json!({"version": 1, "floor": current["floor"], "has_new_keys": true, "launch_secret_key": null});
+    for (content, is_kept) in [(unnamed, false), (current, true)] {
+        fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
+        create_secret_file(&path, content.to_string().as_bytes()).unwrap();
+        network.nodes[0].restart().wait_for_output("the validator started");
+        assert!(network.list_files(0, "secrets", "floor-").is_empty(), "{content}");
+        assert_eq!(path.exists(), is_kept);
+    }
 }
