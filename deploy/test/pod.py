@@ -93,7 +93,9 @@ class Pod:
         )
         environment = {variable["name"]: variable["value"] for variable in self.container.get("env", [])}
         command = [*launcher.split(), *self.entrypoint, *self.container["args"]]
-        return subprocess.Popen(command, env={"PATH": "/usr/bin", **environment})
+        return subprocess.Popen(
+            command, env={"PATH": "/usr/bin", "KUBERNETES_SERVICE_HOST": "127.0.0.1", **environment}
+        )
 
     def list_probe_urls(self) -> list[str]:
         ports = {port["name"]: port["containerPort"] for port in self.container["ports"]}

@@ -37,9 +37,8 @@ const EXCLUSION_MARKERS: [(&str, &str); 2] = [
     (".nobackup", ""),
 ];
 
-/// Refuses secrets that other users can access, marks the open data directory against backups, and syncs the keys and
-/// the configuration.
-pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
+/// Refuses the secret files outside `data_directory` that other users can access.
+fn restrict_key_files(config: &NodeConfig) -> Result<(), NodeError> {
     let name_key = NodeError::attribute_to_key;
     let [identity_path, token_path] = config.locate_credentials();
     restrict_access(&identity_path, 0o600).map_err(name_key("identity_file"))?;
@@ -49,6 +48,13 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     for path in list_key_files(&config.identity_file)?.into_iter().chain(first_start_path) {
         restrict_access(&path, 0o600)?;
     }
+    Ok(())
+}
+
+/// Refuses secrets that other users can access, marks the open data directory against backups, and syncs the keys and
+/// the configuration.
+pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
+    restrict_key_files(config)?;
     let secrets_directory = config.data_directory.join("secrets");
     for entry in fs::read_dir(&secrets_directory).add_context("list", &secrets_directory)? {
         restrict_access(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;
@@ -87,6 +93,7 @@ pub fn check_host(config: &NodeConfig) -> Result<(), NodeError> {
     prevent_swapping(config)?;
     refuse_volatile_storage(config)?;
     refuse_unerasable_storage(config)?;
+    restrict_key_files(config)?;
     list_record_locations(config).map(drop)
 }
 

@@ -8,10 +8,13 @@ use rustix::process::{getegid, getgroups};
 
 use crate::files::{FileError, IoContext, allow_missing};
 
-/// Handles a regular file that gives its group or others more access than `max_mode` does.
+/// Kubernetes sets this in every container.
+const KUBERNETES_VARIABLE: &str = "KUBERNETES_SERVICE_HOST";
+
+/// Refuses a regular file that gives its group or others more access than `max_mode` does.
 ///
-/// Kubernetes' `fsGroup` gives a group of this process access to every file of a volume, at each mount. That access is
-/// removed, or else tolerated, since a read-only Secret is readable only through it. Any other access is an error.
+/// In a Kubernetes pod, `fsGroup` gives a group of this process access to every file of a volume, and no user outside the
+/// pod reaches that volume through it. That access is removed, or else tolerated, since a read-only Secret needs it.
 pub(super) fn restrict_access(path: &Path, max_mode: u32) -> Result<(), FileError> {
     let Some(metadata) = allow_missing(fs::metadata(path).add_context("read", path))? else { return Ok(()) };
     let (mode, group) = (metadata.mode() & 0o777, metadata.gid());
@@ -22,7 +25,9 @@ pub(super) fn restrict_access(path: &Path, max_mode: u32) -> Result<(), FileErro
         return Ok(());
     }
     let own_groups = getgroups().map_err(Into::into).add_context("check the group of", path)?;
-    if excess_bits & 0o007 != 0 || !own_groups.iter().chain([&getegid()]).any(|own| own.as_raw() == group) {
+    let is_pod_group = std::env::var_os(KUBERNETES_VARIABLE).is_some()
+        && own_groups.iter().chain([&getegid()]).any(|own| own.as_raw() == group);
+    if excess_bits & 0o007 != 0 || !is_pod_group {
         let reason = format!(
             "its mode {mode:04o} gives other users access to a secret; run `chmod {max_mode:o}` on it (for a \
              Kubernetes Secret, set `defaultMode: 0400`), and treat the secret as leaked if they may have read it"
@@ -34,7 +39,7 @@ pub(super) fn restrict_access(path: &Path, max_mode: u32) -> Result<(), FileErro
         path = %path.display(),
         group,
         is_removed,
-        "a group of this process had access to a secret; treat it as leaked if another user is in that group"
+        "the pod's group had access to a secret; treat it as leaked if another container mounts it"
     );
     Ok(())
 }

@@ -17,10 +17,15 @@ fn validator_refuses_secrets_that_other_users_can_read() {
     let mut network = Network::start(4);
     network.kill_nodes([0]);
     let share_path = network.list_files(0, "secrets", "share-").remove(0);
+    network.nodes.iter_mut().for_each(|node| {
+        drop(node.command.splice(..0, ["env", "--unset=KUBERNETES_SERVICE_HOST"].map(String::from)))
+    });
     for (index, path, refused_mode, accepted_mode) in [
         (0, network.locate_file(0, "identity.json"), 0o644, 0o400),
+        (0, network.locate_file(0, "identity.json"), 0o640, 0o400),
         (0, network.locate_file(0, "identity.json"), 0o602, 0o400),
         (0, network.locate_file(0, "chain-token"), 0o644, 0o640),
+        (0, share_path.clone(), 0o640, 0o600),
         (0, share_path, 0o644, 0o600),
         (4, network.locate_file(4, "first-start.json"), 0o604, 0o600),
     ] {
@@ -36,9 +41,10 @@ fn validator_refuses_secrets_that_other_users_can_read() {
 
 /// Kubernetes' `fsGroup` does this to a volume at each mount.
 #[test]
-fn validator_removes_the_access_of_its_own_group_to_its_secrets() {
+fn validator_in_a_pod_removes_the_access_of_its_own_group_to_its_secrets() {
     let mut network = Network::start(4);
     network.kill_nodes([0]);
+    network.nodes[0].command.splice(..0, ["env", "KUBERNETES_SERVICE_HOST=127.0.0.1"].map(String::from));
     let directory = network.locate_file(0, "");
     assert!(Command::new("chmod").args(["-R", "g+rw"]).arg(directory).status().unwrap().success());
     network.start_nodes([0]);
