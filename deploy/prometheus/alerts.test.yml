@@ -304,6 +304,14 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="vault_failing"}', values: 0x59 1}
+      - {series: 'pelagic_problem{instance="faulty",code="vault_failing"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicVaultFailing",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
       - {series: 'pelagic_problem{instance="healthy",code="restoring"}', values: 0x59 1}
       - {series: 'pelagic_problem{instance="faulty",code="restoring"}', values: 1x60}
     promql_expr_test:

@@ -150,6 +150,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} signs nothing, because a write of its journal does not end"
 
+      - alert: PelagicVaultFailing
+        expr: pelagic_problem{code="vault_failing"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its vault, and may lose its share if it stops"
+
       - alert: PelagicKeyMissing
         expr: pelagic_problem{code="no_key"} == 1
         for: 15m

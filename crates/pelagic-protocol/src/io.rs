@@ -87,6 +87,8 @@ pub enum Input {
     PendingRosters(Vec<u64>),
     /// Whether some file access of the driver has lasted too long. It is sent at each change.
     FileAccessStalled(bool),
+    /// Whether the vault of the wrapping keys fails.
+    VaultFailing(bool),
     /// Polls every admitted peer once. After [`crate::PROBE_TIMEOUT`], the member list shows who answered.
     ProbePeers,
     /// The same for at most [`crate::PROBE_SAMPLE_SIZE`] random peers, which suffice to show a partition.

@@ -149,6 +149,16 @@ impl DataDirectory {
         self.blobs.limit_file_count()
     }
 
+    /// Returns whether a start might not get the keys of the wrapped secrets, or a write or erasure awaits the vault.
+    pub fn is_vault_failing(&self) -> bool {
+        self.secrets.is_vault_failing()
+    }
+
+    /// Returns once a start could read every wrapped secret. Until then, this process may have the only copy.
+    pub fn wait_for_vault(&self) -> Result<(), FileError> {
+        self.secrets.wait_for_vault()
+    }
+
     pub(crate) fn lock(disk: &Disk, path: &Path) -> Result<Self, StorageError> {
         let lock = DirectoryLock::try_acquire(disk, path)?
             .ok_or_else(|| StorageError::Locked { path: path.to_owned() })?;
@@ -256,7 +266,9 @@ impl SecretStore for DataDirectory {
     }
 
     fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        Ok(monitor_access(|| self.secrets.write_secret(name, contents))?)
+        Ok(self
+            .secrets
+            .retry_on_vault_failure(|| monitor_access(|| self.secrets.write_secret(name, contents)))?)
     }
 
     fn has_erased_secret(&self, name: &str, contents: &[u8]) -> bool {
@@ -264,7 +276,7 @@ impl SecretStore for DataDirectory {
     }
 
     fn erase_secret(&self, name: &str) -> io::Result<()> {
-        Ok(monitor_access(|| self.secrets.erase_secret(name))?)
+        Ok(self.secrets.retry_on_vault_failure(|| monitor_access(|| self.secrets.erase_secret(name)))?)
     }
 }
 

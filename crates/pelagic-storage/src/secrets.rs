@@ -4,6 +4,7 @@
 //! - The erasure record lists a secret before its erasure starts, so the next start completes that erasure.
 //! - It revokes its retained floor before a share at or above that floor is stored.
 //! - No repair follows an erasure: one lock serializes all access.
+//! - Once the secrets are open, no failure of the vault reaches the node as an error.
 
 #[cfg(test)]
 mod floor_tests;
@@ -15,6 +16,9 @@ mod wrapping;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pelagic_types::secret_name::SecretName;
@@ -27,6 +31,7 @@ pub(crate) use self::overwriting::{
 use self::secret_files::SecretFiles;
 pub(crate) use self::secret_files::WRAPPED_SUFFIX;
 pub use self::secret_files::Wrapping;
+use self::wrapping::is_vault_error;
 pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
 use crate::Owner;
 use crate::blobs::{BlobDirectory, read_file};
@@ -38,6 +43,7 @@ const IMPORTED_FILE: &str = "imported file";
 
 /// The content of a floor that the erasure record has retained. Any valid scalar would do.
 const RETAINED_FLOOR_CONTENT: [u8; 32] = [1; 32];
+const VAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Secret = Zeroizing<Vec<u8>>;
 
@@ -46,6 +52,10 @@ pub(crate) struct SecretDirectory {
     state: Mutex<State>,
     /// Absent until [`Self::open_secrets`].
     erasures: Mutex<Option<ErasureRecord>>,
+    /// Whether the last [`Self::repair_secrets`] has failed.
+    has_failed_check: AtomicBool,
+    /// The calls of [`Self::retry_on_vault_failure`] that await the vault.
+    retrying_count: AtomicUsize,
 }
 
 struct State {
@@ -62,6 +72,8 @@ impl SecretDirectory {
             files: BlobDirectory::new(disk, directory),
             state: Mutex::new(State { files, copies: BTreeMap::new() }),
             erasures: Mutex::default(),
+            has_failed_check: AtomicBool::new(false),
+            retrying_count: AtomicUsize::new(0),
         }
     }
 
@@ -162,27 +174,68 @@ impl SecretDirectory {
         state.erase_secret(name)
     }
 
-    /// Writes each secret again whose file or wrapping key is missing or corrupt, and likewise the erasure record.
+    /// Writes each secret again whose file or wrapping key is missing or corrupt, and likewise the erasure record. A failure
+    /// of the vault only sets [`Self::is_vault_failing`].
     pub(crate) fn repair_secrets(&self) -> Result<(), FileError> {
-        let State { files, copies } = &mut *self.state.lock();
-        if let Wrapping::Enabled(keys) = &mut files.wrapping {
-            let result = keys.forget_lost_keys();
-            let result =
-                result.and_then(|()| copies.keys().try_for_each(|name| keys.create_key(name).map(drop)));
-            // The node must not stop, since its memory may hold the only copy of a share.
-            if let Err(error) = result {
+        let result = self.restore_secrets();
+        self.has_failed_check.store(result.is_err(), Ordering::Relaxed);
+        match result {
+            Err(error) if is_vault_error(&error) => {
                 tracing::warn!(%error, "cannot verify the wrapping keys; repair wrapping_key_command before a restart");
             }
+            result => result?,
         }
-        for (name, content) in &*copies {
-            let lacks_key = matches!(&files.wrapping, Wrapping::Enabled(keys) if !keys.has_key(name));
-            if !lacks_key && !files.is_stored(name, content)? {
+        self.erasures.lock().iter_mut().try_for_each(ErasureRecord::repair_files)
+    }
+
+    /// Returns once a start could read every wrapped secret.
+    pub(crate) fn wait_for_vault(&self) -> Result<(), FileError> {
+        let is_wrapping = matches!(self.state.lock().files.wrapping, Wrapping::Enabled(_));
+        if is_wrapping { self.retry_on_vault_failure(|| self.restore_secrets()) } else { Ok(()) }
+    }
+
+    /// Repeats `operation` for as long as the vault fails. An error would stop the process, whose memory may hold the only
+    /// copy of a share.
+    pub(crate) fn retry_on_vault_failure(
+        &self,
+        operation: impl Fn() -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        let mut result = operation();
+        if !result.as_ref().is_err_and(is_vault_error) {
+            return result;
+        }
+        self.retrying_count.fetch_add(1, Ordering::Relaxed);
+        while let Err(error) = &result
+            && is_vault_error(error)
+        {
+            tracing::warn!(%error, "waiting for the vault; do not stop this node");
+            thread::sleep(VAULT_RETRY_DELAY);
+            // The vault may have returned empty, and the secrets in use come first.
+            result = self.repair_secrets().and_then(|()| operation());
+        }
+        self.retrying_count.fetch_sub(1, Ordering::Relaxed);
+        result
+    }
+
+    /// Returns whether the last check of the wrapping keys has failed, or a change awaits the vault. It takes no lock.
+    pub(crate) fn is_vault_failing(&self) -> bool {
+        self.has_failed_check.load(Ordering::Relaxed) || self.retrying_count.load(Ordering::Relaxed) > 0
+    }
+
+    fn restore_secrets(&self) -> Result<(), FileError> {
+        let State { files, copies } = &mut *self.state.lock();
+        if let Wrapping::Enabled(keys) = &mut files.wrapping {
+            keys.reload_keys()?;
+        }
+        // Shares have the last names, and matter most if the vault has room for only some keys.
+        for (name, content) in copies.iter().rev() {
+            if !files.is_stored(name, content)? {
                 let path = self.files.get_path(name);
                 tracing::warn!(path = %path.display(), "a secret is missing or corrupt; restoring it from memory");
                 files.write_secret(name, content)?;
             }
         }
-        self.erasures.lock().iter_mut().try_for_each(ErasureRecord::repair_files)
+        Ok(())
     }
 
     fn record_erasure(&self, state: &State, name: &str, content: &[u8]) -> Result<(), FileError> {

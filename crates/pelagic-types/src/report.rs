@@ -238,6 +238,8 @@ pub enum UnreadyReason {
     StalledStorage,
     /// A storage job has not ended for 15 s, although no file access hangs. Some of them verify certificates.
     StalledJob,
+    /// Its vault fails, so a restart may lose its secrets.
+    FailingVault,
     /// A height is final in an epoch, or under a sharing, that its control log has not reached.
     OutdatedLog,
     /// It lacks its share of a live sharing.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
@@ -113,9 +113,8 @@ impl KeyVault for KeyCommand {
         })
     }
 
-    fn create_error(&self, reason: String) -> FileError {
-        let (operation, path) = ("use wrapping_key_command", self.program.clone());
-        FileError::Io { operation, path, cause: io::Error::other(reason) }
+    fn get_program(&self) -> &Path {
+        &self.program
     }
 }
 

@@ -1,4 +1,4 @@
-//! Notices a journal write, file access or storage job that does not end.
+//! Notices a journal write, file access or storage job that does not end, and a vault that fails.
 
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub(super) struct DiskWatchdog {
     journal_write_started_at: Option<Duration>,
     /// The last [`crate::Input::FileAccessStalled`].
     is_file_access_stalled: bool,
+    /// The last [`crate::Input::VaultFailing`].
+    is_vault_failing: bool,
     /// How many jobs of [`JobQueue::Storage`] have not ended.
     storage_job_count: usize,
     /// When the first of them started.
@@ -36,6 +38,10 @@ impl DiskWatchdog {
         self.is_file_access_stalled = is_stalled;
     }
 
+    pub fn record_vault_state(&mut self, is_failing: bool) {
+        self.is_vault_failing = is_failing;
+    }
+
     pub fn record_job_submission(&mut self, now: Duration, queue: JobQueue) {
         if queue == JobQueue::Storage {
             if self.storage_job_count == 0 {
@@ -53,7 +59,10 @@ impl DiskWatchdog {
 
     /// Returns the most specific cause for which the disk keeps this validator from being ready.
     pub fn find_stall(&self, now: Duration) -> Option<UnreadyReason> {
-        if self.journal_write_started_at.is_some_and(|time| now >= time + JOURNAL_WRITE_TIMEOUT) {
+        // It comes first, since it forbids the restart that may cure the others.
+        if self.is_vault_failing {
+            Some(UnreadyReason::FailingVault)
+        } else if self.journal_write_started_at.is_some_and(|time| now >= time + JOURNAL_WRITE_TIMEOUT) {
             Some(UnreadyReason::StalledJournal)
         } else if self.is_file_access_stalled {
             Some(UnreadyReason::StalledStorage)

@@ -67,8 +67,8 @@ impl KeyVault for MemoryVault {
         self.run_call(|keys| keys.keys().cloned().collect())
     }
 
-    fn create_error(&self, reason: String) -> FileError {
-        FileError::invalid("vault".as_ref(), reason)
+    fn get_program(&self) -> &Path {
+        "vault".as_ref()
     }
 }
 
@@ -289,8 +289,23 @@ fn running_node_outlasts_a_failing_vault_and_replaces_its_lost_keys() {
     for step_count in 0..8 {
         *host.vault.0.lock() = VaultState { remaining_steps: Some(step_count), ..VaultState::default() };
         secrets.repair_secrets().unwrap();
+        assert!(secrets.is_vault_failing(), "after {step_count} steps");
     }
     host.vault.0.lock().remaining_steps = None;
+    secrets.repair_secrets().unwrap();
+    assert!(!secrets.is_vault_failing());
+    assert_eq!(host.list_shares(), [0]);
+}
+
+/// A volume that was unmounted for a while does this.
+#[test]
+fn vault_that_returns_to_its_earlier_keys_costs_no_share() {
+    let host = Host::new(&MemoryVault::default());
+    let secrets = host.start_node(Wrapping::Enabled).unwrap();
+    write_share(&secrets, 0).unwrap();
+    let earlier_keys = std::mem::take(&mut host.vault.0.lock().keys);
+    secrets.repair_secrets().unwrap();
+    host.vault.0.lock().keys = earlier_keys;
     secrets.repair_secrets().unwrap();
     assert_eq!(host.list_shares(), [0]);
 }
@@ -303,7 +318,7 @@ fn vault_that_is_cleared_during_a_write_costs_no_share() {
         let secrets = host.start_node(Wrapping::Enabled).unwrap();
         write_share(&secrets, 0).unwrap();
         host.vault.0.lock().calls_until_clearing = Some(call_count);
-        write_share(&secrets, 1).unwrap();
+        secrets.retry_on_vault_failure(|| write_share(&secrets, 1)).unwrap();
         secrets.repair_secrets().unwrap();
         assert_eq!(host.list_shares(), [0, 1], "cleared after {call_count} calls");
     }

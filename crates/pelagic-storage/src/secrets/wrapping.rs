@@ -8,6 +8,8 @@
 //! of a lost disk can be found.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
 
 use pelagic_crypto::aead::{KEY_SIZE, NONCE_SIZE, TAG_SIZE, decrypt_in_place, encrypt_in_place};
 use pelagic_crypto::sha256::Sha256;
@@ -18,6 +20,8 @@ use zeroize::Zeroizing;
 use super::Secret;
 use crate::Owner;
 use crate::files::FileError;
+
+const VAULT_OPERATION: &str = "use wrapping_key_command";
 
 /// The key of one secret.
 pub type WrappingKey = Zeroizing<[u8; KEY_SIZE]>;
@@ -32,8 +36,19 @@ pub trait KeyVault: Send {
     fn destroy_key(&self, id: &str) -> Result<(), FileError>;
     /// Returns each id that has a key. It may include those of other validators.
     fn list_ids(&self) -> Result<BTreeSet<String>, FileError>;
-    /// Returns the error for a vault that violates this contract.
-    fn create_error(&self, reason: String) -> FileError;
+    /// Returns the program that errors name.
+    fn get_program(&self) -> &Path;
+
+    /// Returns the error for a call that fails, or violates this contract.
+    fn create_error(&self, reason: String) -> FileError {
+        let (operation, path) = (VAULT_OPERATION, self.get_program().to_owned());
+        FileError::Io { operation, path, cause: io::Error::other(reason) }
+    }
+}
+
+/// Returns whether `error` is one of [`KeyVault::create_error`].
+pub(super) fn is_vault_error(error: &FileError) -> bool {
+    matches!(error, FileError::Io { operation: VAULT_OPERATION, .. })
 }
 
 /// One validator's keys in a vault.
@@ -50,24 +65,14 @@ impl WrappingKeys {
     pub fn read_from(vault: Box<dyn KeyVault>, owner: Owner) -> Result<Self, FileError> {
         let prefix = compute_half_id(&[owner.genesis_hash.0, owner.transport_key.0].concat());
         let mut keys = Self { vault, prefix, keys: BTreeMap::new() };
-        for id in keys.list_own_ids()? {
-            keys.keys.insert(id.clone(), keys.vault.read_key(&id)?);
-        }
-        Ok(keys)
-    }
-
-    pub(super) fn has_key(&self, name: &str) -> bool {
-        self.keys.contains_key(&self.compute_id(name))
+        keys.reload_keys().map(|()| keys)
     }
 
     /// Creates the key of `name`, unless it has one.
-    pub(super) fn create_key(&mut self, name: &str) -> Result<&WrappingKey, FileError> {
+    fn create_key(&mut self, name: &str) -> Result<&WrappingKey, FileError> {
         let id = self.compute_id(name);
         if !self.keys.contains_key(&id) {
-            let key = self.vault.create_key(&id)?;
-            // If the vault was cleared meanwhile, an error would stop the process that holds the only copy of each share.
-            let key =
-                self.confirm_key(&id, key).or_else(|_| self.confirm_key(&id, self.vault.create_key(&id)?))?;
+            let key = self.confirm_key(&id, self.vault.create_key(&id)?)?;
             self.keys.insert(id.clone(), key);
         }
         Ok(&self.keys[&id])
@@ -99,7 +104,7 @@ impl WrappingKeys {
         decrypt_in_place(key, nonce, name.as_bytes(), &mut content, tag).ok().map(|()| content)
     }
 
-    /// Destroys the key of `name`, if the vault has one. That may be a key that [`Self::forget_lost_keys`] has forgotten.
+    /// Destroys the key of `name`, if the vault has one. That may be a key that [`Self::reload_keys`] did not find.
     pub(super) fn destroy_key(&mut self, name: &str) -> Result<(), FileError> {
         self.destroy_ids(&[self.compute_id(name)].into())
     }
@@ -113,10 +118,10 @@ impl WrappingKeys {
         self.destroy_ids(&(&self.list_own_ids()? - &kept_ids))
     }
 
-    /// Forgets the keys that the vault has lost.
-    pub(super) fn forget_lost_keys(&mut self) -> Result<(), FileError> {
-        let ids = self.list_own_ids()?;
-        self.keys.retain(|id, _| ids.contains(id));
+    /// Reads the keys that a start would get. The vault may have lost some, or have returned to earlier ones.
+    pub(super) fn reload_keys(&mut self) -> Result<(), FileError> {
+        let read_key = |id: String| self.vault.read_key(&id).map(|key| (id, key));
+        self.keys = self.list_own_ids()?.into_iter().map(read_key).collect::<Result<_, _>>()?;
         Ok(())
     }
 

@@ -58,8 +58,8 @@ impl KeyVault for FileVault {
             .collect())
     }
 
-    fn create_error(&self, reason: String) -> FileError {
-        FileError::invalid(Path::new(VAULT_PATH), reason)
+    fn get_program(&self) -> &Path {
+        Path::new(VAULT_PATH)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Command, Output};
 
 use rustix::process::Signal;
@@ -171,4 +172,59 @@ fn wrapped_secrets_may_be_on_a_copy_on_write_file_system() {
     tpm.enable_wrapping(&network);
     wrap_command(&mut network, &format_volume("mkfs.btrfs", "rw"));
     network.nodes[0].restart().wait_for_output("the validator started");
+}
+
+/// A vault in the directory `$0`, which fails while that is missing.
+const FILE_VAULT: &str = r#"cd "$0" || exit 1
+    case $1 in
+    create) test -e $2 || od -An -N32 -tx1 /dev/urandom | tr -d ' \n' > $2; cat $2 ;;
+    read) cat $2 ;;
+    destroy) rm -f $2 ;;
+    list) ls ;;
+    esac"#;
+
+/// Returns a network whose validators 0 and 1 share a vault, and the directory of that vault.
+fn start_with_shared_vault() -> (Network, PathBuf) {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let vault = network.workspace.join("vault");
+    fs::create_dir(&vault).unwrap();
+    let command = ["sh", "-c", FILE_VAULT, vault.to_str().unwrap()].map(String::from);
+    for node in &network.nodes[..2] {
+        node.edit_config(|config| config.wrapping_key_command = command.clone().into());
+    }
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    network.finalize_height(1);
+    (network, vault)
+}
+
+#[test]
+fn members_outlast_a_vault_that_fails_during_a_handoff_and_returns_empty() {
+    let (mut network, vault) = start_with_shared_vault();
+    fs::remove_dir_all(&vault).unwrap();
+    network.finalize_height(DEFAULT_HANDOFF_OFFSET - 1);
+    for index in 0..2 {
+        network.processes[index].as_mut().unwrap().wait_for_output("waiting for the vault");
+        network.nodes[index].wait_for_status("reports its vault", TIMEOUT, |status| {
+            status["problems"][0]["code"] == "vault_failing"
+        });
+    }
+    network.nodes[2].wait_for_status("has no margin", TIMEOUT, |status| status["share_holder_margin"] == -1);
+    fs::create_dir(&vault).unwrap();
+    network.finalize_height(DEFAULT_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.kill_nodes(0..4);
+    network.start_nodes(0..4);
+    network.finalize_height(EPOCH_LENGTH + 1);
+}
+
+#[test]
+fn stopping_member_refills_a_vault_that_has_just_lost_its_keys() {
+    let (mut network, vault) = start_with_shared_vault();
+    fs::read_dir(&vault).unwrap().for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    for index in 0..2 {
+        assert!(network.processes[index].take().unwrap().stop(Signal::TERM).success());
+    }
+    network.start_nodes(0..2);
+    network.finalize_height(2);
 }

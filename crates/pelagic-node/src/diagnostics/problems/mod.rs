@@ -30,6 +30,7 @@ const CONFIG_REFUSED: &str = "config_refused";
 const DUPLICATE_IDENTITY: &str = "duplicate_identity";
 const SENTRY_DOWN: &str = "sentry_down";
 const UPGRADE_OVERDUE: &str = "upgrade_overdue";
+const VAULT_FAILING: &str = "vault_failing";
 
 impl Problem {
     /// Maintenance waits for readiness, and no wait changes the configuration of a node that signs.
@@ -69,6 +70,7 @@ type Check = fn(&Observations) -> Option<String>;
 
 /// Each code with its check. Causes precede their effects, because `/readyz` reports the first code.
 pub(super) const CHECKS: &[(&str, Check)] = &[
+    (VAULT_FAILING, |node| node.check_unready_reasons(VAULT_FAILING)),
     (DISK_STALLED, |node| node.check_unready_reasons(DISK_STALLED)),
     ("wrong_anchor", |node| {
         let difference = "group_public_key; compare anchor_file with a copy that you trust";

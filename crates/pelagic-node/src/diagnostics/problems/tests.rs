@@ -100,6 +100,7 @@ fn each_unready_reason_has_one_code() {
         (UnreadyReason::UnreadRoster, "restoring"),
         (UnreadyReason::StalledStorage, "disk_stalled"),
         (UnreadyReason::StalledJob, "behind"),
+        (UnreadyReason::FailingVault, "vault_failing"),
         (UnreadyReason::MissingHeights, "backfilling"),
         (UnreadyReason::UnsyncedHistory, "restoring"),
         (UnreadyReason::MissingBundles, "restoring"),
