@@ -36,6 +36,17 @@ const FAST_ROUND_TRIP_COUNT: u32 = 4;
 struct Search {
     copy: Option<(Seal, Transfer)>,
     is_storing: bool,
+    is_reading_own_seal: bool,
+}
+
+/// The segments that the copier works on.
+pub(super) struct Needs<'a> {
+    /// The ended ones that lack a height.
+    pub incomplete: &'a RangeInclusiveSet<u64>,
+    /// Those of them that are repaired under their stored seal.
+    pub damaged: &'a RangeInclusiveSet<u64>,
+    /// Complete ones without a seal.
+    pub unsealed: &'a [u64],
 }
 
 #[derive(Default)]
@@ -45,6 +56,8 @@ pub(super) struct Copier {
     /// peer may withhold the chunks.
     claims: BTreeMap<u64, BTreeMap<PeerId, bool>>,
     selection: Selection,
+    /// The incomplete segments whose stored seal is corrupt, or lists a chunk that the peers refuse. They take any variant.
+    unrepairable: RangeInclusiveSet<u64>,
     fast_sources: Vec<PeerId>,
     /// Absent while no segment is incomplete.
     reserved_until: Option<Duration>,
@@ -72,21 +85,30 @@ impl Copier {
         self.searches.values_mut().filter_map(|search| Some(&mut search.copy.as_mut()?.1))
     }
 
-    /// Works on the newest `incomplete` segments, and on the complete `unsealed` ones. Returns the heights that the backfill
-    /// by signatures must leave to it.
+    /// Returns those of the `sealed` segments whose heights only their stored seal may restore.
+    pub fn select_repairable(
+        &mut self,
+        sealed: &RangeInclusiveSet<u64>,
+        incomplete: &RangeInclusiveSet<u64>,
+    ) -> RangeInclusiveSet<u64> {
+        self.unrepairable = &self.unrepairable & incomplete;
+        sealed.iter().flat_map(|segments| self.unrepairable.gaps(segments)).collect()
+    }
+
+    /// Works on the newest `incomplete` segments, and on the `unsealed` ones. Returns the heights that the backfill by
+    /// signatures must leave to it.
     pub fn advance_copies(
         &mut self,
         context: &mut Context,
         ledger: &Ledger,
         downloader: &mut Downloader,
         layout: SegmentLayout,
-        incomplete: &RangeInclusiveSet<u64>,
-        unsealed: &[u64],
+        Needs { incomplete, damaged, unsealed }: Needs,
     ) -> RangeInclusiveSet<u64> {
         // One page of the backfill is quicker than a seal and its chunks.
         let copies_heights = ledger.count_missing() > context.config.limits.history_batch_size.into()
             && context.pace.get_download_rate().cost_per_second >= MIN_COPY_RATE;
-        let find_incomplete = |limit| find_highest(incomplete, limit).filter(|_| copies_heights);
+        let find_incomplete = |limit| find_highest(if copies_heights { incomplete } else { damaged }, limit);
         let selected =
             self.selection.select_segments(context.now, find_incomplete, (WINDOW_SIZE, Duration::MAX));
         self.retain_searches(selected.iter().chain(unsealed).copied().collect());
@@ -96,10 +118,18 @@ impl Copier {
             if let Some((seal, transfer)) = &mut search.copy {
                 transfer.hide_heights(ledger.iterate_missing_among(seal.get_heights()).cloned().collect());
             }
-            if !search.advance_copy(context, downloader, segment, self.claims.get_mut(&segment), &mut window)
-                && selected.contains(&segment)
+            if damaged.contains(&segment) && search.copy.is_none() {
+                search.read_own_seal(context, layout, segment);
+            } else if !search.advance_copy(
+                context,
+                downloader,
+                segment,
+                self.claims.get_mut(&segment),
+                &mut window,
+            ) && selected.contains(&segment)
             {
                 self.selection.postpone_segment(segment);
+                self.unrepairable.extend(damaged.contains(&segment).then_some(segment..=segment));
             }
             if search.copy.is_some() && selected.contains(&segment) {
                 reserved.extend(layout.compute_heights(segment));
@@ -123,13 +153,26 @@ impl Copier {
         segment: u64,
         payload: &[u8],
     ) -> Result<(), Misbehavior> {
-        if let Some(search) = self.searches.get_mut(&segment).filter(|search| search.copy.is_none()) {
+        let awaits_seal = |search: &&mut Search| search.copy.is_none() && !search.is_reading_own_seal;
+        if let Some(search) = self.searches.get_mut(&segment).filter(awaits_seal) {
             let seal = Seal::verify_encoding(anchor, segment, payload)?;
             let transfer = Transfer::new(context.get_rng().generate_u64(), &seal, ChunkTrust::Seal, peer);
             self.claims.entry(segment).and_modify(|claims| _ = claims.insert(peer, false));
             search.copy = Some((seal, transfer));
         }
         Ok(())
+    }
+
+    /// Starts the repair of `segment` under its stored `seal`.
+    pub fn handle_own_seal(&mut self, context: &mut Context, segment: u64, seal: Option<Box<Seal>>) {
+        let Some(search) = self.searches.get_mut(&segment).filter(|search| search.is_reading_own_seal) else {
+            return;
+        };
+        search.is_reading_own_seal = false;
+        let Some(seal) = seal else { return self.unrepairable.insert(segment..=segment) };
+        let transfer =
+            Transfer::new(context.get_rng().generate_u64(), &seal, ChunkTrust::Seal, context.own_peer);
+        search.copy = Some((*seal, transfer));
     }
 
     /// Records that `peer` has answered `request` in `duration`.
@@ -154,6 +197,15 @@ impl Copier {
 }
 
 impl Search {
+    fn read_own_seal(&mut self, context: &mut Context, layout: SegmentLayout, segment: u64) {
+        if !std::mem::replace(&mut self.is_reading_own_seal, true) {
+            context.spawn_job(JobQueue::Storage, move |store| {
+                let seal = Seal::read_from(&StoredSegments(store), &layout, segment)?;
+                Ok(SegmentResult::SealRead { segment, seal: seal.map(Box::new) })
+            });
+        }
+    }
+
     /// Returns `false` if no peer serves the seal, or a chunk under it.
     fn advance_copy(
         &mut self,

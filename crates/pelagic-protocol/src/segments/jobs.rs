@@ -2,7 +2,7 @@
 
 use pelagic_certificate::ParticipationBody;
 use pelagic_safety::CheckedParticipation;
-use pelagic_segment::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, Fingerprints};
+use pelagic_segment::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, Fingerprints, Seal};
 use pelagic_types::bytes::Hash;
 use pelagic_types::identifiers::PeerId;
 
@@ -40,6 +40,11 @@ pub(crate) enum SegmentResult {
         transfer_id: u64,
         report: Option<CheckedParticipation>,
         lacks_record: bool,
+    },
+    /// The stored seal of a segment that has lost heights, unless it is corrupt.
+    SealRead {
+        segment: u64,
+        seal: Option<Box<Seal>>,
     },
     /// A copied seal is durable.
     SealStored {

@@ -15,7 +15,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use copier::Copier;
+use copier::{Copier, Needs};
 pub(crate) use jobs::SegmentResult;
 use pelagic_certificate::Certificate;
 use pelagic_safety::finality::Ledger;
@@ -109,7 +109,7 @@ impl Segments {
     pub fn advance_segments(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
+        replica: &mut Replica,
         downloader: &mut Downloader,
     ) -> RangeInclusiveSet<u64> {
         let (ledger, mut incomplete) = (replica.get_ledger(), self.list_incomplete(replica.get_ledger()));
@@ -139,7 +139,18 @@ impl Segments {
         self.proposer.advance_proposals(context, replica, &turns, &mut self.tallies, &due);
         self.reviewer.advance_reviews(context, replica, downloader, &mut self.tallies);
         incomplete.remove(ended_count..=u64::MAX);
-        self.copier.advance_copies(context, ledger, downloader, self.layout, &incomplete, &sought)
+        let sealed = self.copier.select_repairable(&self.sealed, &incomplete);
+        let segments =
+            Needs { incomplete: &incomplete, damaged: &(&sealed & &incomplete), unsealed: &sought };
+        let reserved = self.copier.advance_copies(context, ledger, downloader, self.layout, segments);
+        let compute_heights = |segments: RangeInclusive<u64>| {
+            let [first, last] =
+                [segments.start(), segments.end()].map(|segment| self.layout.compute_heights(*segment));
+            Some(*first?.start()..=*last?.end())
+        };
+        let sealed = self.copier.select_repairable(&self.sealed, &incomplete);
+        replica.set_sealed_heights(sealed.into_iter().filter_map(compute_heights).collect());
+        reserved
     }
 
     /// Handles a `message` of an admitted `peer`.
@@ -236,6 +247,7 @@ impl Segments {
             SegmentResult::TalliesChecked { transfer_id, report, lacks_record } => {
                 self.reviewer.handle_report(context, transfer_id, report, lacks_record)
             }
+            SegmentResult::SealRead { segment, seal } => self.copier.handle_own_seal(context, segment, seal),
             SegmentResult::SealStored { segment } => self.record_seal(segment),
             SegmentResult::Transferred { transfer_id, outcome } => {
                 let mut transfers = self.iterate_transfers();

@@ -156,7 +156,10 @@ impl Transfer {
             if let Progress::Failed { attempt_count } = downloader.require_item(download) {
                 absent.holder = Some(Some(self.source));
                 let first_count = *absent.first_attempt_count.get_or_insert(attempt_count);
-                is_served &= attempt_count + 1 < first_count + MAX_ATTEMPT_COUNT;
+                // Timeouts do not end a repair under the own seal: this validator may be cut off.
+                let is_repair = self.trust == ChunkTrust::Seal && self.source == context.own_peer;
+                is_served &= attempt_count + 1 < first_count + MAX_ATTEMPT_COUNT
+                    || is_repair && downloader.count_refusals(download.request) < MAX_ATTEMPT_COUNT as usize;
             }
         }
         is_served

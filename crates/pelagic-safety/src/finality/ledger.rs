@@ -50,6 +50,8 @@ pub struct Ledger {
     missing: RangeInclusiveSet<u64>,
     /// Heights that the history holds above a hole in the newest epoch.
     stored_above: RangeInclusiveSet<u64>,
+    /// Heights that only [`Self::insert_chunk`] restores, so that they keep their bytes.
+    sealed: RangeInclusiveSet<u64>,
     backfill_count: u64,
     unstored: Vec<FinalCertificate>,
     /// Those of the stored certificates whose neighbors may be only in the history.
@@ -74,6 +76,7 @@ impl Ledger {
             certified: BTreeMap::new(),
             missing: RangeInclusiveSet::new(),
             stored_above: RangeInclusiveSet::new(),
+            sealed: RangeInclusiveSet::new(),
             backfill_count: 0,
             unstored: Vec::new(),
             unlinked: Vec::new(),
@@ -91,6 +94,15 @@ impl Ledger {
             height if height == self.final_height => self.recent = [certificate].into(),
             height => drop(self.early_finals.insert(height, certificate)),
         }
+    }
+
+    /// Makes [`Self::insert_final`] ignore the missing ones of `heights`, and no others.
+    pub fn set_sealed_heights(&mut self, heights: RangeInclusiveSet<u64>) {
+        self.sealed = heights;
+    }
+
+    pub fn get_sealed_heights(&self) -> &RangeInclusiveSet<u64> {
+        &self.sealed
     }
 
     pub fn set_anchor(&mut self, anchor: TrustAnchor) {
@@ -209,7 +221,7 @@ impl Ledger {
             return;
         }
         if height <= self.final_height {
-            if self.missing.contains(&height.0) {
+            if self.missing.contains(&height.0) && !self.sealed.contains(&height.0) {
                 self.missing.remove(height.0..=height.0);
                 self.backfill_count += u64::from(height.0 >= self.compute_recent_start());
                 self.unlinked.push((*certificate).clone());

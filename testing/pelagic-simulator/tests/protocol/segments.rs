@@ -74,6 +74,50 @@ fn check_seals_of_variants(max_latency_ms: u64) -> bool {
 }
 
 #[test]
+fn corrupt_sealed_record_returns_with_the_same_bytes_even_after_a_partition() {
+    assert!((30..=150).step_by(15).any(check_repairs_of_variants), "no run has left different variants");
+}
+
+/// Returns whether the members have finalized different variants.
+fn check_repairs_of_variants(max_latency_ms: u64) -> bool {
+    let mut simulation = create_simulation(Role::Dishonest(Behavior::EquivocatingCollector));
+    simulation.parameters.max_latency = Duration::from_millis(max_latency_ms);
+    stop_chain_at(&mut simulation, ARCHIVE_END);
+    wait_for_seals(&mut simulation, &[0, 1, 2]);
+    let has_variants = |height: &u64| {
+        (0..2).any(|index| {
+            simulation.nodes[index].read_certificate(*height) != simulation.nodes[2].read_certificate(*height)
+        })
+    };
+    let Some(height) = (1..ARCHIVE_END).find(has_variants) else { return false };
+    for (index, outage_seconds) in (0..3).flat_map(|index| [(index, 0), (index, 60)]) {
+        let expected = simulation.nodes[index].read_certificate(height);
+        record_traffic(&mut simulation, |message| !matches!(message, Message::Request(_)));
+        simulation.corrupt_history_record(index, height);
+        simulation.advance_time(Duration::from_secs(outage_seconds));
+        let unsolicited = (0..3).filter_map(|other| simulation.nodes[other].read_certificate(height));
+        for certificate in Vec::from_iter(unsolicited.filter(|other| Some(other) != expected.as_ref())) {
+            simulation.deliver_input(index, Input::FinalCertificate(certificate.encode()));
+        }
+        record_traffic(&mut simulation, |_| true);
+        wait_until(&mut simulation, |simulation| simulation.nodes[index].read_certificate(height).is_some());
+        assert_eq!(simulation.nodes[index].read_certificate(height), expected, "node {index}");
+    }
+    true
+}
+
+#[test]
+fn sealed_record_whose_chunk_every_peer_refuses_is_repaired_by_its_signatures() {
+    let mut simulation = create_simulation(Role::Correct);
+    stop_chain_at(&mut simulation, 6 * HANDOFF_HEIGHT + 6);
+    wait_for_seals(&mut simulation, &[0, 1, 2, 3]);
+    (0..4).for_each(|index| simulation.corrupt_history_record(index, 2 + index as u64));
+    wait_until(&mut simulation, |simulation| {
+        (0..4).all(|index| get_status(simulation, index).missing_height_count == 0)
+    });
+}
+
+#[test]
 fn forger_neither_blocks_a_seal_nor_gets_one_nor_spoils_a_copy() {
     let mut simulation = create_simulation(Role::Dishonest(Behavior::ForgedSegments));
     stop_chain_at(&mut simulation, 2 * ARCHIVE_END);
