@@ -15,6 +15,7 @@ use pelagic_crypto::scalar::SecretScalar;
 use pelagic_devnet::manifest::{Manifest, NodeEntry};
 use pelagic_devnet::process::ChildProcess;
 use pelagic_history::History;
+use pelagic_segment::MAX_SEGMENT_HEIGHT_COUNT;
 use pelagic_test_support::{TestChain, fetch_metric};
 use serde_json::{Value, json};
 
@@ -28,7 +29,7 @@ pub struct JoiningOptions {
     /// The number of ended epochs
     #[arg(long, default_value_t = 232, value_parser = clap::value_parser!(u64).range(3..))]
     epochs: u64,
-    #[arg(long, default_value_t = 43_200, value_parser = clap::value_parser!(u64).range(600..=216_000))]
+    #[arg(long, default_value_t = 43_200, value_parser = clap::value_parser!(u64).range(600..))]
     epoch_length: u64,
     /// The final heights of the current epoch, which a joiner verifies by their signatures
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
@@ -127,7 +128,9 @@ impl OldChain {
                 past.build_unsigned_range(heights)
             };
             history.insert(&certificates)?;
-            past.seal_certificates(&certificates).write_to(&history)?;
+            for segment in certificates.chunks(MAX_SEGMENT_HEIGHT_COUNT as usize) {
+                past.seal_certificates(segment).write_to(&history)?;
+            }
         }
         let sign_height = |height| {
             chain.sign_body(CertificateBody { committee_root, transcript_root, ..chain.build_body(height) })
