@@ -1,10 +1,12 @@
 //! Copies segments and chunks into a history.
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pelagic_certificate::FinalCertificate;
 use pelagic_crypto::random::RandomGenerator;
@@ -14,8 +16,11 @@ use rangemap::RangeInclusiveSet;
 use tokio::sync::Semaphore;
 
 use crate::source::run_blocking;
-use crate::sources::Sources;
+use crate::sources::{Sources, TrackedSource, fetch_hedged};
 use crate::{SegmentIndex, Source, SourceError};
+
+/// Once one index has arrived, each other is awaited for this long.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a segment or chunk was not copied.
 #[derive(Debug, thiserror::Error)]
@@ -39,8 +44,8 @@ pub enum Scope {
     StoredChunks,
 }
 
-/// Takes in verified certificates, on a thread that may block.
-pub type CopySink = dyn Fn(Vec<FinalCertificate>) -> Result<(), HistoryError> + Send + Sync;
+/// Takes in verified certificates and what has shown them valid, on a thread that may block.
+pub type CopySink = dyn Fn(Vec<FinalCertificate>, ChunkTrust) -> Result<(), HistoryError> + Send + Sync;
 
 /// Copies from untrusted sources. Its calls may overlap.
 pub struct Copier {
@@ -69,24 +74,30 @@ impl Copier {
         self.sources.replace_sources(sources);
     }
 
-    /// Returns the index of each source, or a description of its failure.
-    pub async fn fetch_indices(&self) -> Vec<Result<SegmentIndex, String>> {
-        let requests = self.sources.rank_sources().into_iter().map(async |source| {
+    /// Yields the index of each source as it arrives, or a description of its failure.
+    pub fn fetch_indices(&self) -> impl Stream<Item = Result<SegmentIndex, String>> + Unpin + use<> {
+        let requests = self.sources.rank_sources().into_iter().map(|source| async move {
             let parse_index =
                 |bytes: Bytes| SegmentIndex::parse_json(&bytes).map_err(describe_invalid_contents);
             let index = source.fetch_file(INDEX_PATH).await.and_then(parse_index);
             index.map_err(|error| source.record_failure(INDEX_PATH, &error))
         });
-        join_all(requests).await
+        FuturesUnordered::from_iter(requests)
     }
 
-    /// Returns the `segments` of which some source claims a seal.
+    /// Returns the `segments` of which some source claims a seal. It does not wait for a source that is much slower.
     pub async fn filter_offered(&self, segments: &RangeInclusiveSet<u64>) -> RangeInclusiveSet<u64> {
-        if segments.is_empty() {
-            return RangeInclusiveSet::new();
+        let (mut indices, mut offered) = (self.fetch_indices(), RangeInclusiveSet::new());
+        let mut timeout = Duration::MAX;
+        while offered != *segments
+            && let Ok(Some(index)) = tokio::time::timeout(timeout, indices.next()).await
+        {
+            if let Ok(index) = index {
+                offered.extend(&index.sealed & segments);
+                timeout = INDEX_TIMEOUT;
+            }
         }
-        let indices = self.fetch_indices().await.into_iter().flatten();
-        &RangeInclusiveSet::from_iter(indices.flat_map(|index| index.sealed)) & segments
+        offered
     }
 
     /// Copies several of `segments` at once, and yields each with its result.
@@ -100,14 +111,14 @@ impl Copier {
     }
 
     /// Copies `segment` under the first seal whose chunks are served, and stores that seal. Without one, it copies what the
-    /// unsealed manifests list.
+    /// unsealed manifests list, and succeeds only if that is the longest of all manifests.
     pub async fn copy_segment(&self, segment: u64, scope: Scope) -> Result<(), CopyError> {
-        let (history, path) = (self.history.clone(), format_manifest_path(segment));
+        let history = self.history.clone();
         let stored = run_blocking(move || history.read_seal(segment)).await?.map(SealedOrUnsealed::Sealed);
-        let (mut sources, mut failures) = (self.sources.rank_sources().into_iter(), Vec::new());
+        let (mut sources, mut failures) = (self.sources.rank_sources(), Vec::new());
         let (mut next, mut seen) = (stored.clone(), Vec::new());
         loop {
-            if let Some(manifest) = next.take().filter(|manifest| !seen.contains(manifest)) {
+            if let Some(manifest) = next.filter(|manifest| !seen.contains(manifest)) {
                 if let SealedOrUnsealed::Sealed(seal) = &manifest
                     && collect_failures(self.copy_chunks(&manifest, scope).await, &mut failures)?
                 {
@@ -119,25 +130,22 @@ impl Copier {
                 }
                 seen.push(manifest);
             }
-            let Some(source) = sources.next() else { break };
-            let anchor = self.history.get_anchor().clone();
-            let verify_manifest = async {
-                let bytes = source.fetch_file(&path).await?;
-                let result =
-                    run_blocking(move || SealedOrUnsealed::verify_encoding(&anchor, segment, &bytes)).await;
-                result.map_err(describe_invalid_contents)
-            };
-            next = verify_manifest
-                .await
-                .map_err(|error| failures.push(source.record_failure(&path, &error)))
-                .ok();
+            next = self.fetch_manifest(segment, &mut sources, &mut failures).await;
+            if next.is_none() {
+                break;
+            }
         }
         // A source can shorten an unsealed manifest.
-        seen.retain(|manifest| manifest.get_trust() == ChunkTrust::Signatures && scope == Scope::AllChunks);
         seen.sort_by_key(|manifest| std::cmp::Reverse(*manifest.get_heights().end()));
-        for manifest in &seen {
+        let is_usable = |manifest: &&SealedOrUnsealed| {
+            manifest.get_trust() == ChunkTrust::Signatures && scope == Scope::AllChunks
+        };
+        for manifest in seen.iter().filter(is_usable) {
             if collect_failures(self.copy_chunks(manifest, scope).await, &mut failures)? {
-                return Ok(());
+                if manifest.get_heights() == seen[0].get_heights() {
+                    return Ok(());
+                }
+                break;
             }
         }
         Err(CopyError::Unavailable { subject: format!("segment {segment}"), failures })
@@ -156,8 +164,9 @@ impl Copier {
             return Ok(());
         }
         let (path, mut failures) = (chunk.format_path(&self.history.get_segment_layout()), Vec::new());
-        for source in self.sources.rank_sources() {
-            let error = match source.fetch_file(&path).await {
+        let mut responses = pin!(fetch_hedged(self.sources.rank_sources(), &path));
+        while let Some((source, response)) = responses.next().await {
+            let error = match response {
                 Ok(bytes) => match self.insert_chunk(chunk, bytes, trust).await? {
                     Ok(()) => return Ok(()),
                     Err(error) => describe_invalid_contents(error),
@@ -188,12 +197,36 @@ impl Copier {
                 .accept_bytes(&*history, history.get_anchor(), &bytes, trust, rng)
                 .map_err(HistoryError::from)?
             {
-                Ok(accepted) => Ok(Ok(sink(accepted.absent)?)),
+                Ok(accepted) => Ok(Ok(sink(accepted.absent, trust)?)),
                 Err(error @ ChunkError::Conflict(_)) => Err(CopyError::Conflict(error)),
                 Err(error) => Ok(Err(error)),
             }
         })
         .await
+    }
+
+    /// Returns the first valid manifest of `segment` that one of `sources` supplies, and removes those that have responded.
+    async fn fetch_manifest(
+        &self,
+        segment: u64,
+        sources: &mut Vec<Arc<TrackedSource>>,
+        failures: &mut Vec<String>,
+    ) -> Option<SealedOrUnsealed> {
+        let path = format_manifest_path(segment);
+        let mut responses = pin!(fetch_hedged(sources.clone(), &path));
+        while let Some((source, response)) = responses.next().await {
+            sources.retain(|other| !Arc::ptr_eq(other, &source));
+            let anchor = self.history.get_anchor().clone();
+            let verify_manifest = move || {
+                SealedOrUnsealed::verify_encoding(&anchor, segment, &response?)
+                    .map_err(describe_invalid_contents)
+            };
+            match run_blocking(verify_manifest).await {
+                Ok(manifest) => return Some(manifest),
+                Err(error) => failures.push(source.record_failure(&path, &error)),
+            }
+        }
+        None
     }
 
     async fn copy_chunks(&self, manifest: &SealedOrUnsealed, scope: Scope) -> Result<(), CopyError> {

@@ -1,160 +1,206 @@
 //! Writes a history as static files, which any HTTP server can serve as a source.
 //!
-//! Nothing is synced before the end, and no file that exists is trusted. So an export resumes by comparing each file, and
-//! also repairs one that was damaged since.
+//! No file that exists is trusted. So an export resumes by comparing each file, and also repairs one that was damaged since.
+//!
+//! # Invariants
+//! - X1: a valid manifest is replaced only by one whose chunks are all durable, and that has at least its heights, its seal
+//!   and its report.
+//! - X2: an intact chunk is deleted only once a durable one of the durable manifest has all its heights.
+
+mod output;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use pelagic_certificate::TrustAnchor;
-use pelagic_files::{Creation, Disk, FileError, OpenOptions, allow_missing, get_parent_directory};
+use pelagic_files::Disk;
 use pelagic_history::{History, HistoryError};
-use pelagic_segment::{
-    CHUNK_HEIGHT_COUNT, Chunk, INDEX_PATH, Manifest, Seal, SealedOrUnsealed, format_manifest_path,
-};
+use pelagic_segment::{CHUNK_HEIGHT_COUNT, Chunk, Manifest, Seal, SealedOrUnsealed, format_manifest_path};
+use rangemap::RangeInclusiveSet;
 
-use crate::SegmentIndex;
-
-const ANCHOR_PATH: &str = "/v1/info";
-/// Above the size of any file of an export.
-const MAX_FILE_SIZE: u64 = 1 << 20;
+use self::output::Output;
 
 /// What an export holds, in heights.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ExportSummary {
     /// Those under a seal.
     pub sealed_count: u64,
     /// Those that an import verifies by their signatures.
     pub unsealed_count: u64,
-    /// The stored ones that follow a missing or corrupt height of their segment, and are left out.
-    pub omitted_count: u64,
+    /// Those that an import cannot get from it, from the first that it lists or the history retains, to the last of either.
+    pub missing: RangeInclusiveSet<u64>,
 }
 
 struct Exporter<'a, F> {
     history: &'a History,
-    disk: &'a Disk,
-    directory: &'a Path,
+    output: Output<'a>,
     report_progress: F,
+}
+
+/// A manifest, and the heights of those of its chunks that are intact in the output.
+struct Candidate {
+    manifest: SealedOrUnsealed,
+    intact: RangeInclusiveSet<u64>,
+}
+
+impl Candidate {
+    fn is_complete(&self) -> bool {
+        self.intact.gaps(&self.manifest.get_heights()).next().is_none()
+    }
 }
 
 /// Exports `history` to `directory` on `disk`, and calls `report_progress` with the height count of each chunk.
 ///
-/// The segments of an earlier export stay in its index, unless this history replaces them.
+/// It also verifies the segments of an earlier export that `history` lacks, and summarizes the whole directory.
 pub fn export_history(
     history: &History,
     disk: &Disk,
     directory: &Path,
     report_progress: impl FnMut(u64),
 ) -> Result<ExportSummary, HistoryError> {
-    let (mut exporter, layout) =
-        (Exporter { history, disk, directory, report_progress }, history.get_segment_layout());
-    if exporter
-        .read_file(ANCHOR_PATH)?
-        .and_then(|bytes| TrustAnchor::parse(&bytes).ok())
-        .is_some_and(|anchor| anchor != *history.get_anchor())
-    {
-        return Err(HistoryError::AnchorMismatch { path: directory.join(&ANCHOR_PATH[1..]) });
-    }
-    exporter.write_file(ANCHOR_PATH, history.get_anchor().to_json().as_bytes())?;
-    let mut index = exporter
-        .read_file(INDEX_PATH)?
-        .and_then(|bytes| SegmentIndex::parse_json(&bytes).ok())
-        .unwrap_or_default();
-    let (ranges, mut summary) = (history.get_ranges(), ExportSummary::default());
-    for range in &ranges {
-        for segment in layout.compute_segment(*range.start())..=layout.compute_segment(*range.end()) {
-            let Some(heights) =
-                layout.compute_heights(segment).filter(|heights| range.contains(heights.start()))
-            else {
-                continue;
-            };
-            match exporter.export_segment(segment, *heights.start()..=*heights.end().min(range.end()))? {
-                Some(SealedOrUnsealed::Sealed(seal)) => {
-                    summary.sealed_count += seal.get_heights().count() as u64;
-                    index.sealed.insert(segment..=segment);
-                    index.unsealed.remove(segment..=segment);
-                }
-                Some(SealedOrUnsealed::Unsealed(manifest)) => {
-                    summary.unsealed_count += manifest.get_heights().count() as u64;
-                    index.unsealed.insert(segment..=segment);
-                }
-                None => {}
-            }
+    let (output, layout) =
+        (Output::open(disk, directory, history.get_anchor())?, history.get_segment_layout());
+    let (mut index, mut segments) = (output.read_index()?, output.list_segments()?);
+    let mut exporter = Exporter { history, output, report_progress };
+    let mut expected = RangeInclusiveSet::from_iter(find_retained_heights(history));
+    let earlier_segments = &(&index.sealed | &index.unsealed) | &segments;
+    let earlier_heights =
+        earlier_segments.first().and_then(|segments| layout.compute_heights(*segments.start()));
+    let first_height =
+        expected.first().into_iter().chain(&earlier_heights).map(|heights| *heights.start()).min();
+    for heights in history.get_ranges() {
+        if let Some(first_height) = first_height.filter(|height| height <= heights.end()) {
+            let first_height = first_height.max(*heights.start());
+            segments.insert(layout.compute_segment(first_height)..=layout.compute_segment(*heights.end()));
         }
     }
-    // The index lists only durable files.
-    disk.sync_file_system(directory)?;
-    let index_path = directory.join(&INDEX_PATH[1..]);
-    disk.create_directory(get_parent_directory(&index_path))?;
-    disk.replace_file(&index_path, &index.to_json())?;
-    let stored_count: u64 = ranges.into_iter().map(|range| range.count() as u64).sum();
-    Ok(ExportSummary {
-        omitted_count: stored_count - summary.sealed_count - summary.unsealed_count,
-        ..summary
-    })
+    let (mut summary, mut exported) = (ExportSummary::default(), RangeInclusiveSet::new());
+    for segment in segments.into_iter().flatten() {
+        let candidate = exporter.export_segment(segment)?;
+        let retained = exporter.output.delete_replaced_chunks(segment, candidate.as_ref())?;
+        // An import then fails instead of skipping a segment that has lost its manifest.
+        if !retained.is_empty() && !index.sealed.contains(&segment) {
+            index.unsealed.insert(segment..=segment);
+        }
+        expected.extend(retained);
+        let Some(Candidate { manifest, intact }) = candidate else { continue };
+        let (height_count, listing, other_listing) = match manifest {
+            SealedOrUnsealed::Sealed(_) => {
+                (&mut summary.sealed_count, &mut index.sealed, &mut index.unsealed)
+            }
+            SealedOrUnsealed::Unsealed(_) => {
+                (&mut summary.unsealed_count, &mut index.unsealed, &mut index.sealed)
+            }
+        };
+        *height_count += intact.iter().map(|heights| heights.clone().count() as u64).sum::<u64>();
+        listing.insert(segment..=segment);
+        other_listing.remove(segment..=segment);
+        expected.insert(manifest.get_heights());
+        exported.extend(intact);
+    }
+    let last_height = expected.last().map(|heights| *heights.end());
+    // Only the index itself names these, so a damaged one may have invented them.
+    let unproven = last_height.map_or(0, |height| layout.compute_segment(height) + 1)..=u64::MAX;
+    index.sealed.remove(unproven.clone());
+    index.unsealed.remove(unproven);
+    exporter.output.write_index(&index)?;
+    if let Some((first_height, last_height)) = first_height.zip(last_height) {
+        summary.missing.extend(exported.gaps(&(first_height..=last_height)));
+    }
+    Ok(summary)
+}
+
+/// Returns the heights that `history` should have, and the whole segments that precede them without a gap. Any other
+/// height of a pruned relay is only cached.
+fn find_retained_heights(history: &History) -> Option<RangeInclusive<u64>> {
+    let last_height = history.get_highest_height().max(history.get_highest_synced_height())?;
+    let (layout, retained_height) = (history.get_segment_layout(), history.get_first_retained_height());
+    let stored_height =
+        history.find_range(retained_height).map_or(retained_height, |heights| *heights.start());
+    let first_segment =
+        stored_height.checked_sub(1).filter(|height| *height >= history.get_anchor().get_first_height());
+    let first_segment = first_segment.map_or(0, |height| layout.compute_segment(height) + 1);
+    Some(*layout.compute_heights(first_segment)?.start()..=last_height).filter(|heights| !heights.is_empty())
+}
+
+fn has_report(manifest: &SealedOrUnsealed) -> bool {
+    matches!(manifest, SealedOrUnsealed::Sealed(seal) if seal.clone().into_participation().is_some())
+}
+
+/// Returns whether `manifest` may replace `earlier` (X1).
+fn can_replace(manifest: &SealedOrUnsealed, earlier: &SealedOrUnsealed) -> bool {
+    let compute_rank = |manifest: &SealedOrUnsealed| {
+        (*manifest.get_heights().end(), matches!(manifest, SealedOrUnsealed::Sealed(_)), has_report(manifest))
+    };
+    compute_rank(manifest) >= compute_rank(earlier)
 }
 
 impl<F: FnMut(u64)> Exporter<'_, F> {
-    /// Exports the stored `heights`, which start `segment`. Returns their manifest, unless the first is corrupt.
-    fn export_segment(
+    /// Writes the best manifest of `segment`, and each of its chunks that the history has.
+    fn export_segment(&mut self, segment: u64) -> Result<Option<Candidate>, HistoryError> {
+        let earlier = self.output.read_manifest(segment)?;
+        let Some(candidate) = self.select_manifest(segment, earlier.as_ref())? else { return Ok(None) };
+        let (path, contents) = (format_manifest_path(segment), candidate.manifest.encode());
+        match earlier {
+            Some(earlier) if earlier != candidate.manifest => self.output.replace_file(&path, &contents)?,
+            Some(_) => {}
+            None => self.output.write_file(&path, &contents)?,
+        }
+        Ok(Some(candidate))
+    }
+
+    /// Prefers a complete seal, then a complete unsealed manifest that is as long as any other, and then the `earlier` one.
+    fn select_manifest(
         &mut self,
         segment: u64,
-        heights: RangeInclusive<u64>,
-    ) -> Result<Option<SealedOrUnsealed>, HistoryError> {
-        let (anchor, path) = (self.history.get_anchor(), format_manifest_path(segment));
-        let earlier = self
-            .read_file(&path)?
-            .and_then(|bytes| SealedOrUnsealed::verify_encoding(anchor, segment, &bytes).ok());
-        let own_seal = self
-            .history
-            .read_seal(segment)?
-            .and_then(|seal| Seal::verify_encoding(anchor, segment, &seal.encode()).ok());
-        let mut seals = earlier.iter().cloned().chain(own_seal.map(SealedOrUnsealed::Sealed));
-        let manifest = loop {
-            match seals.next() {
-                Some(manifest @ SealedOrUnsealed::Sealed(_)) if self.export_chunks(&manifest)? => {
-                    break manifest;
-                }
-                Some(_) => {}
-                None => {
-                    let Some(own) = self.hash_records(segment, heights)?.map(SealedOrUnsealed::Unsealed)
-                    else {
-                        return Ok(None);
-                    };
-                    // Another server's export may be longer.
-                    match earlier.filter(|earlier| earlier.get_heights().end() > own.get_heights().end()) {
-                        Some(earlier) if self.export_chunks(&earlier)? => break earlier,
-                        _ if self.export_chunks(&own)? => break own,
-                        _ => return Ok(None),
-                    }
-                }
+        earlier: Option<&SealedOrUnsealed>,
+    ) -> Result<Option<Candidate>, HistoryError> {
+        let is_allowed =
+            |manifest: &SealedOrUnsealed| earlier.is_none_or(|earlier| can_replace(manifest, earlier));
+        let verify_seal =
+            |seal: Seal| Seal::verify_encoding(self.history.get_anchor(), segment, &seal.encode()).ok();
+        let own_seal = self.history.read_seal(segment)?.and_then(verify_seal).map(SealedOrUnsealed::Sealed);
+        let earlier_seal = earlier.filter(|earlier| matches!(earlier, SealedOrUnsealed::Sealed(_)));
+        let own_seal = own_seal.filter(|seal| is_allowed(seal) && Some(seal) != earlier);
+        let mut incomplete_seal = None;
+        for seal in earlier_seal.cloned().into_iter().chain(own_seal) {
+            let candidate = self.export_chunks(seal)?;
+            if candidate.is_complete() {
+                return Ok(Some(candidate));
             }
-        };
-        self.write_file(&path, &manifest.encode())?;
-        self.delete_other_chunks(&manifest)?;
-        Ok(Some(manifest))
+            incomplete_seal.get_or_insert(candidate);
+        }
+        let own = self.hash_records(segment)?.map(SealedOrUnsealed::Unsealed);
+        if let Some(own) = own.filter(|own| is_allowed(own) && (own.is_whole() || incomplete_seal.is_none()))
+            && let candidate = self.export_chunks(own)?
+            && candidate.is_complete()
+        {
+            return Ok(Some(candidate));
+        }
+        match earlier {
+            Some(earlier @ SealedOrUnsealed::Unsealed(_)) => self.export_chunks(earlier.clone()).map(Some),
+            _ => Ok(incomplete_seal),
+        }
     }
 
-    /// Returns whether the directory now has each chunk of `manifest`.
-    fn export_chunks(&mut self, manifest: &Manifest) -> Result<bool, HistoryError> {
+    /// Writes each chunk of `manifest` that the output lacks and the history has.
+    fn export_chunks(&mut self, manifest: SealedOrUnsealed) -> Result<Candidate, HistoryError> {
+        let mut intact = RangeInclusiveSet::new();
         for chunk in manifest.iterate_chunks() {
             let path = chunk.format_path(&self.history.get_segment_layout());
-            if !self.read_file(&path)?.is_some_and(|bytes| chunk.matches_bytes(&bytes)) {
-                let Some(bytes) = chunk.read_bytes(self.history)? else { return Ok(false) };
-                self.write_file(&path, &bytes)?;
+            if !self.output.read_file(&path)?.is_some_and(|bytes| chunk.matches_bytes(&bytes)) {
+                let Some(bytes) = chunk.read_bytes(self.history)? else { continue };
+                self.output.write_file(&path, &bytes)?;
             }
+            intact.insert(chunk.get_heights());
             (self.report_progress)(chunk.height_count as u64);
         }
-        Ok(true)
+        Ok(Candidate { manifest, intact })
     }
 
-    /// Returns the manifest of `heights`, up to the first corrupt record.
-    fn hash_records(
-        &self,
-        segment: u64,
-        heights: RangeInclusive<u64>,
-    ) -> Result<Option<Manifest>, HistoryError> {
-        let (mut hashes, mut height_count) = (Vec::new(), 0);
+    /// Returns the manifest of the stored heights of `segment`, up to the first missing or corrupt one.
+    fn hash_records(&self, segment: u64) -> Result<Option<Manifest>, HistoryError> {
+        let (layout, mut hashes, mut height_count) = (self.history.get_segment_layout(), Vec::new(), 0);
+        let Some(heights) = layout.compute_heights(segment) else { return Ok(None) };
         for first in heights.clone().step_by(CHUNK_HEIGHT_COUNT as usize) {
             let records = self
                 .history
@@ -168,36 +214,6 @@ impl<F: FnMut(u64)> Exporter<'_, F> {
                 break;
             }
         }
-        Ok(Manifest::new(&self.history.get_segment_layout(), segment, height_count, hashes))
-    }
-
-    /// Deletes the chunks that only an earlier manifest of that segment has listed.
-    fn delete_other_chunks(&self, manifest: &Manifest) -> Result<(), FileError> {
-        let path = self.directory.join(&format_manifest_path(manifest.get_segment())[1..]);
-        for name in self.disk.list_directory(get_parent_directory(&path))? {
-            let is_listed =
-                |(height, hash)| manifest.find_chunk(height).is_some_and(|chunk| chunk.hash == hash);
-            if Chunk::parse_name(&name).is_some_and(|fields| !is_listed(fields)) {
-                self.disk.delete_file(&path.with_file_name(name))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn read_file(&self, path: &str) -> Result<Option<Vec<u8>>, FileError> {
-        let file = allow_missing(self.disk.open_for_reading(&self.directory.join(&path[1..])))?;
-        file.map(|file| Ok(file.read_readable_content(MAX_FILE_SIZE)?.0)).transpose()
-    }
-
-    /// Leaves a file with these `contents` untouched, for tools that mirror by modification time.
-    fn write_file(&self, path: &str, contents: &[u8]) -> Result<(), FileError> {
-        if self.read_file(path)?.as_deref() == Some(contents) {
-            return Ok(());
-        }
-        let path = self.directory.join(&path[1..]);
-        self.disk.create_unsynced_directory(get_parent_directory(&path))?;
-        self.disk
-            .open_file(&path, OpenOptions { creation: Creation::Truncate, ..OpenOptions::WRITE })?
-            .write_all_at(contents, 0)
+        Ok(Manifest::new(&layout, segment, height_count, hashes))
     }
 }

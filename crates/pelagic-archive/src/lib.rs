@@ -6,11 +6,15 @@
 
 mod copier;
 mod export;
+mod hedging;
+mod import;
 mod index;
 mod source;
 mod sources;
 
 pub use copier::{Copier, CopyError, CopySink, Scope};
 pub use export::{ExportSummary, export_history};
+pub use hedging::hedge_attempts;
+pub use import::{ImportGaps, import_segments};
 pub use index::SegmentIndex;
 pub use source::{Source, SourceError};

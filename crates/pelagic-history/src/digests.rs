@@ -1,14 +1,17 @@
-//! The file `digests-v1.bin`: for each height, the first 8 bytes of the SHA-256 of a verified certificate.
+//! The file `digests-v1.bin`: for each height, the first 5 bytes of the SHA-256 of a verified certificate, and 3 of the
+//! CRC-32 of the height and those. Release 0.4.0 has 8 bytes of the SHA-256, to which a read adds the checksum.
 //!
-//! A CRC-32 misses some changes, and verifying signatures at every read would be too slow. The file is only a cache:
-//! if a digest is missing or differs, the signatures decide. So it needs no `fsync`, except for a [`REJECTED`] entry.
+//! A record's CRC-32 misses some changes, and verifying signatures at every read would be too slow. If the digest of a stored
+//! record is missing or differs, the signatures decide. An entry outlives its record, and then identifies the variant that
+//! clients have got (H7). So the file is synced only with the removal of a record.
 
 use std::ops::RangeInclusive;
 
-use pelagic_certificate::{Certificate, TrustAnchor, verify_final_certificates};
+use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor, verify_final_certificates};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_files::DiskFile;
+use pelagic_segment::ChunkTrust;
 
 use crate::HistoryError;
 use crate::directory::{Access, Directory};
@@ -18,6 +21,7 @@ type Digest = [u8; 8];
 const FILE_NAME: &str = "digests-v1.bin";
 /// The entry of a height whose record had a valid checksum and an invalid signature.
 const REJECTED: Digest = [0xff; 8];
+const HASH_SIZE: usize = 5;
 
 pub(crate) struct DigestFile {
     file: DiskFile,
@@ -43,7 +47,7 @@ impl DigestFile {
         first_height: u64,
         certificates: &[impl AsRef<[u8]>],
     ) -> Result<(), HistoryError> {
-        self.write_entries(first_height, &Vec::from_iter(certificates.iter().map(compute_digest)))
+        self.write_entries(first_height, &compute_digests(first_height, certificates))
     }
 
     pub(crate) fn write_rejection(&self, height: u64) -> Result<(), HistoryError> {
@@ -63,13 +67,14 @@ impl DigestFile {
         certificates: &[&[u8]],
     ) -> Result<Vec<usize>, HistoryError> {
         let entries = self.read_entries(first_height, certificates.len())?;
-        let mut digests = Vec::from_iter(certificates.iter().map(compute_digest));
-        let mut indices =
-            Vec::from_iter((0..digests.len()).filter(|&index| entries[index] != digests[index]));
-        if indices.is_empty() {
-            return Ok(indices);
+        let mut digests = compute_digests(first_height, certificates);
+        if digests == entries {
+            return Ok(Vec::new());
         }
-        if self.verify_certificates(indices.iter().map(|&index| certificates[index])) {
+        let mut indices = Vec::from_iter(
+            (0..digests.len()).filter(|&index| entries[index][..HASH_SIZE] != digests[index][..HASH_SIZE]),
+        );
+        if indices.is_empty() || self.verify_certificates(indices.iter().map(|&index| certificates[index])) {
             indices.clear();
         }
         indices.retain(|&index| !self.verify_certificates([certificates[index]]));
@@ -77,6 +82,28 @@ impl DigestFile {
         // A full disk must not fail a read. The next one verifies the signatures again.
         let _ = self.write_entries(first_height, &digests);
         Ok(indices)
+    }
+
+    /// Returns the heights of the consecutive `certificates` whose entry has the hash of other bytes. An entry with a wrong
+    /// checksum may be corrupt, so a seal overrules it.
+    pub(crate) fn list_changed_heights(
+        &self,
+        certificates: &[FinalCertificate],
+        trust: ChunkTrust,
+    ) -> Result<Vec<u64>, HistoryError> {
+        let entries = self.read_entries(certificates[0].body.height, certificates.len())?;
+        let is_changed = |(certificate, entry): &(&FinalCertificate, Digest)| {
+            let height = certificate.body.height;
+            ![Digest::default(), REJECTED].contains(entry)
+                && (trust == ChunkTrust::Signatures || *entry == add_checksum(height, *entry))
+                && entry[..HASH_SIZE] != compute_digest(height, &certificate.encode())[..HASH_SIZE]
+        };
+        Ok(certificates
+            .iter()
+            .zip(entries)
+            .filter(is_changed)
+            .map(|(certificate, _)| certificate.body.height)
+            .collect())
     }
 
     pub(crate) fn sync_data(&self) -> Result<(), HistoryError> {
@@ -111,6 +138,23 @@ impl DigestFile {
     }
 }
 
-fn compute_digest(certificate: impl AsRef<[u8]>) -> Digest {
-    *compute_sha256(certificate.as_ref()).first_chunk().expect("SHA-256 has 32 bytes")
+fn compute_digests(first_height: u64, certificates: &[impl AsRef<[u8]>]) -> Vec<Digest> {
+    certificates
+        .iter()
+        .zip(first_height..)
+        .map(|(certificate, height)| compute_digest(height, certificate.as_ref()))
+        .collect()
+}
+
+fn compute_digest(height: u64, certificate: &[u8]) -> Digest {
+    add_checksum(height, *compute_sha256(certificate).first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+/// Replaces the bytes of `entry` that follow its hash.
+fn add_checksum(height: u64, mut entry: Digest) -> Digest {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&height.to_be_bytes());
+    hasher.update(&entry[..HASH_SIZE]);
+    entry[HASH_SIZE..].copy_from_slice(&hasher.finalize().to_be_bytes()[1..]);
+    entry
 }

@@ -6,10 +6,10 @@ mod segments;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_files::{DirectoryLock, Disk};
+use pelagic_segment::ChunkTrust;
 
 use crate::HistoryError;
 use crate::contents::Contents;
@@ -18,7 +18,9 @@ use crate::growing_file::Caller;
 use crate::index::Index;
 use crate::records::{Records, list_record_files};
 use crate::recovery::Recovery;
+use crate::retention::Retention;
 use crate::segment_files::SegmentFiles;
+use crate::snapshot::Snapshot;
 use crate::writer::Writer;
 
 /// A chain's final certificates. Only a reader that finds a corrupt record waits for a write or an `fsync`.
@@ -27,7 +29,7 @@ pub struct History {
     /// Absent if the history is read-only.
     writer: Option<Writer>,
     segment_files: SegmentFiles,
-    first_retained_height: AtomicU64,
+    retention: Retention,
     _directory_lock: DirectoryLock,
 }
 
@@ -60,23 +62,25 @@ impl History {
 
     fn open_with_access(directory: Directory, access: Access) -> Result<Self, HistoryError> {
         let directory_lock = directory.acquire_lock()?;
+        // Recovery syncs the directory, and so the changes of these two.
+        let (retention, segment_files) =
+            (Retention::open(&directory, access)?, SegmentFiles::open(&directory, access)?);
         let Recovery { records, digests, snapshot, scanned, .. } =
             Recovery::recover_files(&directory, access)?;
-        let (index, segment_files) = (Index::new(snapshot, scanned).into(), SegmentFiles::open(&directory)?);
+        let index = Index::new(snapshot, scanned).into();
         let contents = Arc::new(Contents { directory, index, records });
         let writer = digests.map(|digests| Writer::new(contents.clone(), digests));
-        Ok(Self {
-            contents,
-            writer,
-            segment_files,
-            first_retained_height: 0.into(),
-            _directory_lock: directory_lock,
-        })
+        Ok(Self { contents, writer, segment_files, retention, _directory_lock: directory_lock })
     }
 
     /// Returns whether `directory` has a record file, of any chain.
     pub fn has_records(disk: &Disk, directory: &Path) -> Result<bool, HistoryError> {
         Ok(!list_record_files(disk, directory)?.is_empty())
+    }
+
+    /// Returns whether `directory` has neither a record file, nor a file that every opening writes.
+    pub fn is_emptied(disk: &Disk, directory: &Path) -> Result<bool, HistoryError> {
+        Ok(!Self::has_records(disk, directory)? && !Snapshot::has_file(disk, directory)?)
     }
 
     /// Returns whether the checksum of one of the last records in `directory` shows that it was stored under `anchor`.
@@ -96,6 +100,41 @@ impl History {
     /// Writes each certificate whose height is missing, in any order, without an `fsync`.
     pub fn insert(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
         self.get_writer()?.insert_certificates(certificates)
+    }
+
+    /// Like [`Self::insert`], but skips each certificate of a sealed or pruned height that has had other bytes (H7).
+    pub fn insert_unchanged(
+        &self,
+        mut certificates: Vec<FinalCertificate>,
+        trust: ChunkTrust,
+    ) -> Result<(), HistoryError> {
+        let (writer, layout) = (self.get_writer()?, self.get_segment_layout());
+        let is_immutable = |height: u64| {
+            height < self.get_first_retained_height()
+                || self.segment_files.has_seal(layout.compute_segment(height))
+        };
+        certificates.retain(|certificate| self.find_range(certificate.body.height).is_none());
+        let mut changed = Vec::new();
+        for run in certificates.chunk_by(|lower, upper| lower.body.height + 1 == upper.body.height) {
+            if run.iter().any(|certificate| is_immutable(certificate.body.height)) {
+                changed.extend(
+                    writer
+                        .digests
+                        .list_changed_heights(run, trust)?
+                        .into_iter()
+                        .filter(|height| is_immutable(*height)),
+                );
+            }
+        }
+        if let Some(first_height) = changed.first() {
+            tracing::debug!(
+                first_height,
+                height_count = changed.len(),
+                "skipping other variants of served heights"
+            );
+            certificates.retain(|certificate| !changed.contains(&certificate.body.height));
+        }
+        writer.insert_certificates(&certificates)
     }
 
     /// Makes every inserted height durable. It does no I/O if they already are.
@@ -195,14 +234,16 @@ impl History {
         self.contents.index.read().get_stored().iter().cloned().collect()
     }
 
-    /// Makes the heights below `height` count as neither gaps nor missing. It prunes nothing, and is not stored.
-    pub fn set_first_retained_height(&self, height: u64) {
-        self.first_retained_height.store(height, Ordering::Relaxed);
+    /// Makes the heights below `height` count as neither gaps nor missing, durably. It prunes nothing.
+    pub fn raise_first_retained_height(&self, height: u64) -> Result<(), HistoryError> {
+        self.get_writer()?;
+        self.retention.raise_first_height(&self.contents.directory, height)
     }
 
-    /// Returns the value of [`Self::set_first_retained_height`], which starts as 0.
+    /// Returns the value of [`Self::raise_first_retained_height`]. It starts as 0, or as the last writer's if the history is
+    /// read-only.
     pub fn get_first_retained_height(&self) -> u64 {
-        self.first_retained_height.load(Ordering::Relaxed)
+        self.retention.get_first_height()
     }
 
     /// Returns the maximal ranges of missing retained heights up to `last_height`, in ascending order.

@@ -12,6 +12,7 @@
 //! | `record_file` | A file's layout, and reads of it. No lock. |
 //! | `growing_file` | Writes in place, and the copies that they need |
 //! | `segment_files` | The seals of ended epochs, and their variants |
+//! | `retention` | The first height that a pruned relay keeps |
 //! | `recovery` | Opening |
 //!
 //! # Invariants
@@ -22,6 +23,7 @@
 //! - H4: after a failed `fsync`, every write and sync fails.
 //! - H5: a block of the record file is written only while each synced record in it has a second durable copy.
 //! - H6: no write changes an unreadable record, unless its certificate is known. The error may be transient.
+//! - H7: [`History::insert_unchanged`] gives a sealed or pruned height only the bytes that it has had.
 //!
 //! # Recovery
 //! The checkpoint lists ranges that were durable when it was written. [`History::open`] restores damaged records from
@@ -41,6 +43,7 @@ mod index;
 mod record_file;
 mod records;
 mod recovery;
+mod retention;
 mod rounds;
 mod scrub;
 mod segment_files;

@@ -1,6 +1,7 @@
 //! Reads every record again and again, so that damage is found while other servers still have the certificate.
 //!
-//! A read compares each record with its digest. A chunk of a sealed segment is also compared with its hash.
+//! A read compares each record with its digest. A chunk of a sealed segment is also compared with its hash. Each batch
+//! also reads one seal of a pruned segment.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ pub struct Scrubber {
     /// The highest height at the start of this pass. A pass that followed the chain's tip would never end.
     last_height: Option<u64>,
     pass_start: Option<Instant>,
+    /// The pruned segment whose seal is read next. It wraps around.
+    next_pruned_segment: Option<u64>,
 }
 
 impl Scrubber {
@@ -42,18 +45,18 @@ impl Scrubber {
         let (Some(lowest), Some(highest)) = (ranges.first(), ranges.last()) else {
             return Ok(MAX_PAUSE);
         };
+        self.scrub_pruned_seal(history)?;
         let files = history.get_records().list_files();
         files.iter().try_for_each(|file| file.reader.file.check_link())?;
         // With a random start, a server that restarts often still reads every height.
-        let next_height = *self.next_height.get_or_insert_with(|| {
-            let random_number = getrandom::u64().expect("the operating system supplies entropy");
-            lowest.start() + random_number % (highest.end() - lowest.start() + 1)
-        });
+        let next_height = *self
+            .next_height
+            .get_or_insert_with(|| lowest.start() + generate_number() % (highest.end() - lowest.start() + 1));
         let is_in_pass = next_height <= *self.last_height.get_or_insert(*highest.end());
         let Some(range) = ranges.iter().find(|range| is_in_pass && *range.end() >= next_height) else {
             let pass_start =
                 self.pass_start.map_or(start, |pass_start| start.max(pass_start + PASS_INTERVAL));
-            *self = Self { next_height: Some(0), last_height: None, pass_start: Some(pass_start) };
+            *self = Self { next_height: Some(0), last_height: None, pass_start: Some(pass_start), ..*self };
             return Ok(pass_start - start);
         };
         let first = next_height.max(*range.start());
@@ -91,6 +94,21 @@ impl Scrubber {
         };
         Ok((start.elapsed() * PAUSE_FACTOR).clamp(min_pause, MAX_PAUSE))
     }
+
+    /// A corrupt seal then counts as lost.
+    fn scrub_pruned_seal(&mut self, history: &History) -> Result<(), HistoryError> {
+        let pruned_count = history.get_segment_layout().compute_segment(history.get_first_retained_height());
+        if pruned_count > 0 {
+            let segment = self.next_pruned_segment.unwrap_or_else(generate_number) % pruned_count;
+            self.next_pruned_segment = Some(segment + 1);
+            history.read_seal(segment)?;
+        }
+        Ok(())
+    }
+}
+
+fn generate_number() -> u64 {
+    getrandom::u64().expect("the operating system supplies entropy")
 }
 
 /// Returns the chunk that starts with the stored `heights` and lies within them, and its segment, if that is sealed.

@@ -8,9 +8,10 @@ use pelagic_segment::SegmentFile;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::directory::Directory;
+use crate::directory::{Access, Directory};
 
 const SEAL_DIRECTORY: &str = "seals";
+const VARIANT_DIRECTORY: &str = "variants";
 /// A file of variants has at most two certificates per height of a chunk.
 const MAX_FILE_SIZE: u64 = 1 << 20;
 
@@ -24,7 +25,11 @@ pub(crate) struct SegmentFiles {
 }
 
 fn get_directory(directory: &Directory, file: SegmentFile) -> PathBuf {
-    directory.path.join(if matches!(file, SegmentFile::Seal { .. }) { SEAL_DIRECTORY } else { "variants" })
+    directory.path.join(if matches!(file, SegmentFile::Seal { .. }) {
+        SEAL_DIRECTORY
+    } else {
+        VARIANT_DIRECTORY
+    })
 }
 
 fn get_path(directory: &Directory, file: SegmentFile) -> PathBuf {
@@ -39,8 +44,13 @@ fn compute_checksum(file: SegmentFile, contents: &[u8]) -> [u8; 4] {
 }
 
 impl SegmentFiles {
-    /// Lists the seals, and reads none.
-    pub(crate) fn open(directory: &Directory) -> Result<Self, HistoryError> {
+    /// Lists the seals, and reads none. A writer syncs the renames that a killed process has left, since it relies on them.
+    pub(crate) fn open(directory: &Directory, access: Access) -> Result<Self, HistoryError> {
+        if access == Access::ReadWrite {
+            for name in [SEAL_DIRECTORY, VARIANT_DIRECTORY] {
+                allow_missing(directory.disk.sync_directory(&directory.path.join(name)))?;
+            }
+        }
         let names = allow_missing(directory.disk.list_directory(&directory.path.join(SEAL_DIRECTORY)))?;
         let segments = names.into_iter().flatten().filter_map(|name| match SegmentFile::parse_name(&name)? {
             SegmentFile::Seal { segment } => Some(segment..=segment),
@@ -51,6 +61,10 @@ impl SegmentFiles {
 
     pub(crate) fn get_sealed(&self) -> RangeInclusiveSet<u64> {
         self.sealed.read().clone()
+    }
+
+    pub(crate) fn has_seal(&self, segment: u64) -> bool {
+        self.sealed.read().contains(&segment)
     }
 
     pub(crate) fn take_lost_seals(&self) -> RangeInclusiveSet<u64> {
@@ -64,11 +78,12 @@ impl SegmentFiles {
         file: SegmentFile,
     ) -> Result<Option<Vec<u8>>, HistoryError> {
         let seal = if let SegmentFile::Seal { segment } = file { Some(segment) } else { None };
-        if seal.is_some_and(|segment| !self.sealed.read().contains(&segment)) {
+        if seal.is_some_and(|segment| !self.has_seal(segment)) {
             return Ok(None);
         }
         let stored = allow_missing(directory.disk.open_for_reading(&get_path(directory, file)))?;
         let stored = stored.map(|stored| stored.read_readable_content(MAX_FILE_SIZE)).transpose()?;
+        let is_present = stored.is_some();
         let contents = stored.and_then(|(bytes, _)| {
             let (contents, checksum) = bytes.split_last_chunk()?;
             (compute_checksum(file, contents) == *checksum).then(|| contents.to_vec())
@@ -76,6 +91,8 @@ impl SegmentFiles {
         if let (Some(segment), None) = (seal, &contents) {
             tracing::warn!(segment, "the stored seal is missing or corrupt");
             self.forget_seal(segment);
+        } else if is_present && contents.is_none() {
+            tracing::warn!(%file, "the stored variants are corrupt");
         }
         Ok(contents)
     }
@@ -87,9 +104,7 @@ impl SegmentFiles {
         contents: &[u8],
     ) -> Result<(), HistoryError> {
         let (_write_guard, disk) = (self.write_lock.lock(), &directory.disk);
-        // A killed process may have left the directory of the first file unsynced.
-        let is_first = !matches!(file, SegmentFile::Seal { .. }) || self.sealed.read().is_empty();
-        if is_first || !disk.path_exists(&get_directory(directory, file))? {
+        if !disk.path_exists(&get_directory(directory, file))? {
             disk.create_unsynced_directory(&get_directory(directory, file))?;
             directory.sync_entries()?;
         }

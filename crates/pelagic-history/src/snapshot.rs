@@ -8,10 +8,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use borsh::BorshDeserialize;
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::{BLOCK_SIZE, DiskFile, allow_missing};
+use pelagic_files::{BLOCK_SIZE, Disk, DiskFile, allow_missing};
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
@@ -59,6 +60,10 @@ impl Snapshot {
         snapshots.sort_by_key(|snapshot| snapshot.sequence);
         let copies = snapshots.iter_mut().flat_map(|snapshot| std::mem::take(&mut snapshot.copies)).collect();
         Ok(Self { copies, ..snapshots.pop().unwrap_or_default() })
+    }
+
+    pub(crate) fn has_file(disk: &Disk, directory: &Path) -> Result<bool, HistoryError> {
+        Ok(disk.path_exists(&directory.join(get_name(0)))?)
     }
 
     /// Stores the snapshot durably, without relying on any other file, which a killed process may not have synced.

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use pelagic_certificate::FinalCertificate;
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::sha256::compute_sha256;
 use pelagic_history::{History, Scrubber};
 use pelagic_segment::{ChunkTrust, Seal};
 use pelagic_test_support::{TestChain, encode_certificates};
@@ -98,4 +99,60 @@ fn copy_finds_the_variants_between_gaps() {
     adopt_seal(&history, &seal, &sealed);
     let chunk = seal.iterate_chunks().next().unwrap();
     assert!(chunk.read_bytes(&history).unwrap() == Some(encode_certificates(&sealed)));
+}
+
+#[test]
+fn sealed_height_accepts_only_its_earlier_bytes_or_those_of_its_seal_if_its_digest_is_corrupt() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    let (sealed, history) = (chain.sign_range(1..=100), History::open(&directory, &chain.anchor).unwrap());
+    adopt_seal(&history, &chain.seal_certificates(&sealed), &sealed);
+    history.insert(&[chain.sign_height(101)]).unwrap();
+    history.prune_heights(&[1..=101]).unwrap();
+    let path = directory.path().join("digests-v1.bin");
+    let mut digests = fs::read(&path).unwrap();
+    digests[49 * 8] ^= 1;
+    digests[60 * 8..].iter_mut().take(80).zip(7..).for_each(|(byte, garbage)| *byte = garbage);
+    fs::write(&path, digests).unwrap();
+    let list_variants = |heights: [u64; 3]| heights.map(|height| chain.sign_variant(height)).into();
+    history.insert_unchanged(list_variants([49, 51, 101]), ChunkTrust::Seal).unwrap();
+    history.insert_unchanged(list_variants([49, 50, 61]), ChunkTrust::Signatures).unwrap();
+    assert_eq!(history.get_ranges(), [101..=101]);
+    history.insert_unchanged(sealed, ChunkTrust::Seal).unwrap();
+    assert_eq!(history.get_ranges(), [1..=101]);
+}
+
+/// The signatures are placeholders, so only their digests make these records valid.
+#[test]
+fn digests_of_release_0_4_0_stay_valid_and_get_their_checksums() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    let (certificates, history) =
+        (chain.build_unsigned_range(1..=9), History::open(&directory, &chain.anchor).unwrap());
+    history.insert(&certificates).unwrap();
+    let path = directory.path().join("digests-v1.bin");
+    let expected = fs::read(&path).unwrap();
+    let hashes =
+        certificates.iter().flat_map(|certificate| compute_sha256(&certificate.encode()).into_iter().take(8));
+    fs::write(&path, Vec::from_iter(hashes)).unwrap();
+    assert_eq!(history.read_range(1, 9).unwrap().len(), 9);
+    assert_eq!(fs::read(&path).unwrap()[..9 * 8], expected[..9 * 8]);
+}
+
+#[test]
+fn audit_ignores_damage_only_below_the_last_writers_first_retained_height() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    let open_history = || History::open(&directory, &chain.anchor).unwrap();
+    let find_damage =
+        || History::open_read_only(&directory, &chain.anchor).unwrap().find_damaged_heights().unwrap();
+    let (history, certificates) = (open_history(), chain.build_unsigned_range(1..=300));
+    history.insert(&certificates).and_then(|()| history.sync()).unwrap();
+    drop(history);
+    let size = certificates[0].encode().len();
+    let path = directory.path().join(format!("certificates-v1-{size}.bin"));
+    let mut records = fs::read(&path).unwrap();
+    [150, 151].iter().for_each(|height| records[(height - 1) * (size + 4) + 30] ^= 1);
+    fs::write(&path, records).unwrap();
+    open_history().raise_first_retained_height(151).unwrap();
+    assert_eq!(find_damage(), [151..=151]);
+    drop(open_history());
+    assert_eq!(find_damage(), [150..=151]);
 }

@@ -81,7 +81,13 @@ async fn store_pages(
         {
             downloads.push(source.fetch_page(page).then(async |result| match result {
                 Ok(certificates) if !certificates.is_empty() => {
-                    Ok(store.add_certificates(certificates).await)
+                    let heights =
+                        certificates[0].body.height..=certificates[certificates.len() - 1].body.height;
+                    let result = store.add_certificates(certificates).await;
+                    // An upstream with another variant of a sealed height would be asked again at once.
+                    let gaps = store.history.get_gaps(*heights.end());
+                    let has_gap = gaps.last().is_some_and(|gap| gap.end() >= heights.start());
+                    if result.is_ok() && has_gap { Err(None) } else { Ok(result) }
                 }
                 failure => Err(failure.err()),
             }));

@@ -51,6 +51,9 @@ impl Relay {
         }
         let config = options.build_server_config()?;
         let history = Arc::new(History::open(options.data_directory.join("history"), anchor)?);
+        let (retention, demands) = options.retained_epochs.map(Retention::new).unzip();
+        let retention = retention.map(Arc::new);
+        retention.iter().try_for_each(|retention| retention.update_first_height(&history))?;
         let address = options.listen;
         let listener = bind_listener(address).map_err(|cause| RelayError::Listen { address, cause })?;
         let (final_height, synced_height) =
@@ -60,8 +63,6 @@ impl Relay {
         let freshness = Freshness::new(anchor.clone(), nonce, final_height, synced_height, Instant::now());
         let (freshness, upstreams) =
             (Arc::new(Mutex::new(freshness)), Arc::new(Upstreams::new(anchor, &options.upstreams)));
-        let (retention, demands) = options.retained_epochs.map(Retention::new).unzip();
-        let retention = retention.inspect(|retention| retention.update_first_height(&history)).map(Arc::new);
         let segments =
             SegmentCopy::new(Arc::clone(&history), Arc::clone(&upstreams), options.history_sources.clone());
         let host = RelayHost::new(

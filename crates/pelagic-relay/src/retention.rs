@@ -1,18 +1,20 @@
 //! Prunes the epochs that `--retained-epochs` excludes, and fetches their heights again when a client asks for them.
 //!
-//! Only a sealed segment is pruned. Its seal and variants stay, so the relay gets back the same bytes that it has served, or none.
+//! Only a sealed segment is pruned. Its seal, variants and digests stay, so the relay gets back the bytes that it has
+//! served, or none (H7).
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use pelagic_archive::{CopyError, Scope};
+use pelagic_archive::{CopyError, Scope, hedge_attempts};
 use pelagic_client::{EndpointError, PAGE_SIZE};
 use pelagic_history::{History, HistoryError, RoundLocation};
 use pelagic_segment::{Chunk, ChunkTrust, MAX_SEGMENT_HEIGHT_COUNT};
@@ -31,6 +33,10 @@ const REQUEST_COUNTS: (usize, usize) = (8, 256);
 /// After this long, a request gets a 503. Its download continues for as long again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long the copy by hash runs alone. A source that hangs must not hide an upstream that has no seal, or another one.
+const RANGE_DELAY: Duration = Duration::from_secs(3);
+/// For how long a request to one upstream runs before the next one is asked too.
+const UPSTREAM_DELAY: Duration = Duration::from_secs(1);
 
 /// Where old heights are stored, and where they come from.
 pub(crate) struct Archive<'a> {
@@ -65,11 +71,11 @@ impl Retention {
     }
 
     /// Makes `history` retain the epoch of its highest height, and `epoch_count` before it.
-    pub(crate) fn update_first_height(&self, history: &History) {
+    pub(crate) fn update_first_height(&self, history: &History) -> Result<(), HistoryError> {
         let anchor = history.get_anchor();
         let epoch = history.get_highest_height().and_then(|height| anchor.compute_epoch(height)).unwrap_or(0);
         let height = anchor.compute_start_height(epoch.saturating_sub(self.epoch_count.get())).unwrap_or(0);
-        history.set_first_retained_height(height.max(history.get_first_retained_height()));
+        history.raise_first_retained_height(height)
     }
 
     /// Returns once `history` can answer `demand`, or the attempt to fetch it has failed.
@@ -166,13 +172,17 @@ impl Retention {
             Demand::Round(round) => round,
         };
         // An upstream's answer only says where to look.
-        for upstream in list_connected(archive) {
-            let height =
-                match upstream.endpoint.fetch_json(&format!("/v1/rounds/{round}"), ROUND_TIMEOUT).await {
-                    Ok(document) => document["height"].as_u64(),
-                    Err(EndpointError::Status { next_height, .. }) => next_height,
-                    Err(_) => None,
-                };
+        let locate_round = |upstream: Arc<Upstream>| async move {
+            match upstream.endpoint.fetch_json(&format!("/v1/rounds/{round}"), ROUND_TIMEOUT).await {
+                Ok(document) => document["height"].as_u64(),
+                Err(EndpointError::Status { next_height, .. }) => next_height,
+                Err(_) => None,
+            }
+        };
+        let mut heights = pin!(hedge_attempts(
+            list_connected(archive).map(|upstream| (UPSTREAM_DELAY, locate_round(upstream))).collect()
+        ));
+        while let Some(height) = heights.next().await {
             let (history, first_height) =
                 (archive.history.clone(), archive.history.get_anchor().get_first_height());
             let Some(height) = height.filter(|height| *height >= first_height) else { continue };
@@ -191,11 +201,7 @@ impl Retention {
         heights: RangeInclusive<u64>,
     ) -> Result<(), HistoryError> {
         for chunk in self.list_absent_chunks(archive.history, &heights) {
-            match fetch_sealed_chunk(archive, &chunk).await {
-                Ok(()) => {}
-                Err(CopyError::Storage(error)) => return Err(error),
-                Err(_) => fetch_chunk_by_range(archive, chunk).await?,
-            }
+            fetch_chunk(archive, &chunk).await?;
         }
         Ok(())
     }
@@ -205,16 +211,37 @@ fn list_connected(archive: &Archive<'_>) -> impl Iterator<Item = Arc<Upstream>> 
     archive.upstreams.list_upstreams().into_iter().filter(|upstream| upstream.is_connected())
 }
 
+/// Fetches the chunk of `heights` by its hash, and otherwise by their signatures from one upstream after another.
+async fn fetch_chunk(archive: &Archive<'_>, heights: &RangeInclusive<u64>) -> Result<(), HistoryError> {
+    let mut attempts = vec![(Duration::ZERO, fetch_sealed_chunk(archive, heights).left_future())];
+    let delays = std::iter::once(RANGE_DELAY).chain(std::iter::repeat(UPSTREAM_DELAY));
+    let ranges = list_connected(archive)
+        .map(|upstream| fetch_chunk_by_range(archive, upstream, heights).right_future());
+    attempts.extend(delays.zip(ranges));
+    let mut results = pin!(hedge_attempts(attempts));
+    while let Some(result) = results.next().await {
+        if let Err(CopyError::Storage(error)) = result {
+            return Err(error);
+        }
+        if archive.history.find_range(*heights.start()).is_some_and(|stored| stored.contains(heights.end())) {
+            return Ok(());
+        }
+    }
+    tracing::warn!(?heights, "no source supplies all these pruned heights as this relay has served them");
+    Ok(())
+}
+
 async fn fetch_sealed_chunk(archive: &Archive<'_>, heights: &RangeInclusive<u64>) -> Result<(), CopyError> {
-    let (history, copier) = (archive.history.clone(), &archive.segments.copier);
-    let segment = history.get_segment_layout().compute_segment(*heights.start());
-    if !history.get_sealed_segments().contains(&segment) {
+    let (copier, first_height) = (&archive.segments.copier, *heights.start());
+    let segment = archive.history.get_segment_layout().compute_segment(first_height);
+    let mut chunk = find_sealed_chunk(archive.history.clone(), first_height).await?;
+    if chunk.is_none() {
         copier.copy_segment(segment, Scope::StoredChunks).await?;
+        chunk = find_sealed_chunk(archive.history.clone(), first_height).await?;
     }
     let create_error =
         || CopyError::Unavailable { subject: format!("segment {segment}"), failures: Vec::new() };
-    let chunk = find_sealed_chunk(history, *heights.start()).await?.ok_or_else(create_error)?;
-    copier.copy_chunk(chunk, ChunkTrust::Seal).await
+    copier.copy_chunk(chunk.ok_or_else(create_error)?, ChunkTrust::Seal).await
 }
 
 /// Returns the chunk at `first_height`, if `history` has a seal of it.
@@ -224,38 +251,18 @@ async fn find_sealed_chunk(history: Arc<History>, first_height: u64) -> Result<O
     Ok(seal.and_then(|seal| seal.find_chunk(first_height)))
 }
 
-/// Fetches `heights` from an upstream that has no seal, or another one.
-///
-/// If the relay has a seal, it may have served these heights, so it accepts no other variant. Otherwise it verifies their signatures.
+/// Fetches `heights` from an `upstream` that may have no seal, another one, or a variant that the relay has lost.
 async fn fetch_chunk_by_range(
     archive: &Archive<'_>,
-    heights: RangeInclusive<u64>,
-) -> Result<(), HistoryError> {
-    let (first_height, height_count) = (*heights.start(), heights.clone().count());
-    for upstream in list_connected(archive) {
-        let mut bytes = Vec::new();
-        for from in heights.clone().step_by(PAGE_SIZE) {
-            let page = upstream.client.get_range(from, (from..=*heights.end()).take(PAGE_SIZE).count()).await;
-            let Ok(certificates) = page else { break };
-            bytes.extend(certificates.iter().flat_map(|certificate| certificate.encode()));
-        }
-        let history = archive.history.clone();
-        let (chunk, bytes, trust) = match find_sealed_chunk(history.clone(), first_height).await? {
-            Some(chunk) => {
-                let restore_bytes = move || chunk.restore_bytes(&*history, bytes);
-                match access_disk(restore_bytes).await.expect("the read does not panic")? {
-                    Some(bytes) => (chunk, bytes, ChunkTrust::Seal),
-                    None => continue,
-                }
-            }
-            None => (Chunk::from_bytes(first_height, height_count, &bytes), bytes, ChunkTrust::Signatures),
-        };
-        match archive.segments.copier.insert_chunk(chunk, bytes.into(), trust).await {
-            Err(CopyError::Storage(error)) => return Err(error),
-            Err(_) | Ok(Err(_)) => {}
-            Ok(Ok(())) => return Ok(()),
-        }
+    upstream: Arc<Upstream>,
+    heights: &RangeInclusive<u64>,
+) -> Result<(), CopyError> {
+    let mut bytes = Vec::new();
+    for from in heights.clone().step_by(PAGE_SIZE) {
+        let page = upstream.client.get_range(from, (from..=*heights.end()).take(PAGE_SIZE).count()).await;
+        let Ok(certificates) = page else { return Ok(()) };
+        bytes.extend(certificates.iter().flat_map(|certificate| certificate.encode()));
     }
-    tracing::warn!(?heights, "no source supplies these pruned heights as this relay has served them");
-    Ok(())
+    let chunk = Chunk::from_bytes(*heights.start(), heights.clone().count(), &bytes);
+    archive.segments.copier.insert_chunk(chunk, bytes.into(), ChunkTrust::Signatures).await.map(drop)
 }

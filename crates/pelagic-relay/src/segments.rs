@@ -42,9 +42,9 @@ impl SegmentCopy {
     pub(crate) fn new(history: Arc<History>, upstreams: Arc<Upstreams>, extra_sources: Vec<Source>) -> Self {
         let reservation = Arc::<Mutex<Reservation>>::default();
         let (sink_history, sink_reservation) = (history.clone(), reservation.clone());
-        let insert_certificates = move |certificates: Vec<_>| {
+        let insert_certificates = move |certificates: Vec<_>, trust| {
             sink_reservation.lock().progressed_at = Some(Instant::now());
-            sink_history.insert(&certificates)
+            sink_history.insert_unchanged(certificates, trust)
         };
         let copier = Copier::new(history.clone(), Arc::new(insert_certificates), CONCURRENT_CHUNK_COUNT);
         Self { copier, history, upstreams, extra_sources, reservation }
@@ -80,17 +80,13 @@ impl SegmentCopy {
         }
     }
 
-    /// Returns the retained segments that lack a seal or a height, and the older ones that cannot be pruned without a seal.
+    /// Returns the retained segments that lack a seal or a height, and the older ones that lack a seal.
     fn list_incomplete(&self) -> RangeInclusiveSet<u64> {
         let (history, layout) = (&self.history, self.history.get_segment_layout());
         let first_retained = layout.compute_segment(history.get_first_retained_height());
-        let (mut segments, sealed) =
-            (history.list_incomplete_segments(first_retained), history.get_sealed_segments());
-        for heights in history.get_ranges() {
-            let stored = layout.compute_segment(*heights.start())..=layout.compute_segment(*heights.end());
-            if *stored.start() < first_retained {
-                segments.extend(sealed.gaps(&(*stored.start()..=*stored.end().min(&(first_retained - 1)))));
-            }
+        let mut segments = history.list_incomplete_segments(first_retained);
+        if let Some(last_pruned) = first_retained.checked_sub(1) {
+            segments.extend(history.get_sealed_segments().gaps(&(0..=last_pruned)));
         }
         segments
     }
@@ -121,7 +117,11 @@ impl SegmentCopy {
         *next_segment = u64::MAX;
         while let Some((segment, result)) = results.next().await {
             match result {
-                Ok(()) => (has_copied, failure_count) = (true, 0),
+                // A height stays missing if the seal has another variant than the one that clients have got.
+                Ok(()) => {
+                    (has_copied, failure_count) =
+                        (has_copied || !self.list_incomplete().contains(&segment), 0)
+                }
                 Err(CopyError::Storage(error)) => return Err(error),
                 Err(error @ CopyError::Conflict(_)) => {
                     tracing::error!(segment, %error, "cannot copy a segment")

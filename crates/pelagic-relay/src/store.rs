@@ -9,6 +9,7 @@ use pelagic_certificate::FinalCertificate;
 use pelagic_history::{History, HistoryError, REREAD_INTERVAL, Scrubber};
 use pelagic_http::Server;
 use pelagic_progress::Progress;
+use pelagic_segment::ChunkTrust;
 
 use crate::disk::access_disk;
 use crate::freshness::{Freshness, Poll};
@@ -29,18 +30,24 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Makes `certificates`, which are in ascending order, durable and then servable.
+    /// Makes `certificates`, which are in ascending order, durable and then servable. It skips pruned heights, and other
+    /// variants of sealed ones.
     pub(crate) async fn add_certificates(
         &self,
-        certificates: Vec<FinalCertificate>,
+        mut certificates: Vec<FinalCertificate>,
     ) -> Result<(), HistoryError> {
+        certificates
+            .retain(|certificate| certificate.body.height >= self.history.get_first_retained_height());
         let Some(height) = certificates.last().map(|certificate| certificate.body.height) else {
             return Ok(());
         };
-        let history = Arc::clone(&self.history);
-        let write = move || history.insert(&certificates).and_then(|()| history.sync());
+        let (history, retention) = (Arc::clone(&self.history), self.retention.clone());
+        let write = move || {
+            history.insert_unchanged(certificates, ChunkTrust::Signatures)?;
+            history.sync()?;
+            retention.iter().try_for_each(|retention| retention.update_first_height(&history))
+        };
         access_disk(write).await.expect("the write does not panic")?;
-        self.retention.iter().for_each(|retention| retention.update_first_height(&self.history));
         self.server.publish_height(height);
         self.update_freshness(|freshness| freshness.handle_stored_height(height, Instant::now()));
         Ok(())

@@ -11,6 +11,7 @@ use clap::Args;
 use pelagic_certificate::{
     Certificate, CertificateBody, FinalCertificate, TrustAnchor, encode_hex, verify_final_certificates,
 };
+use pelagic_files::Disk;
 use pelagic_history::History;
 use pelagic_node::files::read_anchor_file;
 use pelagic_node::{StoppedNode, create_random_generator};
@@ -124,6 +125,12 @@ fn is_relay_directory(directory: &Path) -> bool {
 }
 
 fn audit_relay(arguments: &AuditArguments, pinned_anchor: Option<&TrustAnchor>) -> Result<()> {
+    let directory = arguments.data_directory.join(HISTORY_DIRECTORY);
+    ensure!(
+        !History::is_emptied(&Disk::REAL, &directory)?,
+        "{} is empty, but the relay has had a history",
+        directory.display()
+    );
     let (history, mut output) =
         (open_stored_history(&arguments.data_directory, pinned_anchor)?, BufWriter::new(stdout().lock()));
     let anchor = pinned_anchor.unwrap_or(history.get_anchor());
@@ -157,16 +164,25 @@ fn audit_history<'a>(
 
     let mut checker = ChainChecker::new(anchor, listing);
     let (mut final_count, mut acknowledged_count) = (0u64, 0u64);
-    let ranges = history.map(History::get_ranges).unwrap_or_default();
+    let (ranges, mut damaged) =
+        (history.map(History::get_ranges).unwrap_or_default(), RangeInclusiveSet::new());
     if let Some(history) = history {
         if !history.find_damaged_heights()?.is_empty() {
-            report_damage(history)?;
+            damaged = record_damage(history)?;
         }
         let stored_heights =
             ranges.iter().flat_map(|range| split_range(range, BATCH_SIZE * PARALLEL_BATCH_COUNT));
         for heights in stored_heights {
-            let certificates = verify_by_seals(history, anchor, &heights)
-                .or_else(|error| report_damage(history).and(Err(error)))?;
+            let verify_intact = |damaged: &RangeInclusiveSet<u64>| {
+                let runs = damaged.gaps(&heights).map(|run| verify_by_seals(history, anchor, &run));
+                Ok::<_, anyhow::Error>(Vec::from_iter(
+                    runs.collect::<Result<Vec<_>>>()?.into_iter().flatten(),
+                ))
+            };
+            let certificates = verify_intact(&damaged).or_else(|_| {
+                damaged.extend(record_damage(history)?);
+                verify_intact(&damaged)
+            })?;
             for certificate in certificates {
                 let body = &certificate.body;
                 while let Some(entry) =
@@ -188,9 +204,13 @@ fn audit_history<'a>(
         acknowledged_count += 1;
     }
 
+    if let Some(first_height) = damaged.first().map(RangeInclusive::start) {
+        let record_count: u64 = damaged.iter().map(|range| range.end() - range.start() + 1).sum();
+        bail!("the history has {record_count} corrupt records, the first at height {first_height}");
+    }
     let mut summary = format!("verified {final_count} final certificates");
-    if let Some(last_height) = ranges.last().map(|range| *range.end()) {
-        let missing_count = last_height - anchor.get_first_height() + 1 - final_count;
+    if let Some((history, last_height)) = history.zip(ranges.last().map(|range| *range.end())) {
+        let missing_count = history.count_missing_heights();
         summary += &format!(" up to height {last_height}, with {missing_count} heights missing");
     }
     Ok(summary + &format!(", and {acknowledged_count} acknowledged certificates without a receipt"))
@@ -229,8 +249,8 @@ fn verify_by_seals(
     Ok(runs.into_iter().flatten().filter(|certificate| heights.contains(&certificate.body.height)).collect())
 }
 
-/// Fails if records have a wrong checksum or signature, and then makes the next start fetch all of them again.
-fn report_damage(history: &History) -> Result<()> {
+/// Returns the heights whose records have a wrong checksum or signature, and makes the next start fetch them again.
+fn record_damage(history: &History) -> Result<RangeInclusiveSet<u64>> {
     let mut damaged = RangeInclusiveSet::from_iter(history.find_damaged_heights()?);
     let stored = history.get_ranges();
     let batches =
@@ -238,13 +258,10 @@ fn report_damage(history: &History) -> Result<()> {
     let invalid_heights =
         Vec::from_iter(batches).into_par_iter().flat_map_iter(|batch| find_invalid_heights(history, batch));
     damaged.extend(invalid_heights.map(|height| height..=height).collect::<Vec<_>>());
-    let damaged_ranges = Vec::from_iter(damaged);
-    let Some(first_height) = damaged_ranges.first().map(RangeInclusive::start) else { return Ok(()) };
-    if let Err(error) = history.record_damaged_heights(&damaged_ranges) {
+    if let Err(error) = history.record_damaged_heights(&Vec::from_iter(damaged.iter().cloned())) {
         tracing::warn!(%error, "cannot record the damage, so the node finds it only when it reads those records");
     }
-    let record_count: u64 = damaged_ranges.iter().map(|range| range.end() - range.start() + 1).sum();
-    bail!("the history has {record_count} corrupt records, the first at height {first_height}")
+    Ok(damaged)
 }
 
 /// Bisects `heights` for the records that the history's own anchor rejects.

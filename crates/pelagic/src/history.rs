@@ -3,15 +3,16 @@
 use std::io::{Write, stdout};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures_util::StreamExt;
-use pelagic_archive::{Copier, CopyError, ExportSummary, Scope, SegmentIndex, Source, export_history};
+use pelagic_archive::{
+    Copier, ExportSummary, ImportGaps, SegmentIndex, Source, export_history, import_segments,
+};
 use pelagic_certificate::{FinalCertificate, TrustAnchor};
 use pelagic_files::Disk;
 use pelagic_history::History;
@@ -24,8 +25,8 @@ use crate::runtime::run_future;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_CHUNK_COUNT: usize = 16;
-/// An index is abandoned after this many failures in a row. A false one can list any number of segments.
-const MAX_FAILURE_COUNT: usize = 64;
+/// An error names at most this many ranges of missing heights.
+const MAX_LISTED_RANGE_COUNT: usize = 10;
 
 #[derive(Subcommand)]
 pub enum HistoryCommand {
@@ -124,16 +125,16 @@ pub fn open_stored_history(data_directory: &Path, fallback_anchor: Option<&Trust
 fn run_export(arguments: &ExportArguments) -> Result<String> {
     let history = open_stored_history(&arguments.data_directory, None)?;
     let meter = ProgressMeter::new("exported", count_heights(&history));
-    let ExportSummary { sealed_count, unsealed_count, omitted_count } =
+    let ExportSummary { sealed_count, unsealed_count, missing } =
         export_history(&history, &Disk::REAL, &arguments.output_directory, |count| meter.add_heights(count))?;
     let summary = format!(
         "exported {sealed_count} sealed and {unsealed_count} unsealed heights to {}",
         arguments.output_directory.display()
     );
     ensure!(
-        omitted_count == 0,
-        "{summary}, but not {omitted_count} that follow a missing or corrupt height of their epoch; let the server \
-         fetch those, and export again"
+        missing.is_empty(),
+        "{summary}, but it lacks {}; export a server that has every height of their epochs into the same directory",
+        describe_heights(&missing)
     );
     Ok(summary)
 }
@@ -149,14 +150,14 @@ async fn run_import(arguments: ImportArguments) -> Result<String> {
     let (initial_count, meter) =
         (count_heights(&history), Arc::new(std::sync::OnceLock::<ProgressMeter>::new()));
     let (sink_history, sink_meter) = (history.clone(), meter.clone());
-    let insert_certificates = move |certificates: Vec<FinalCertificate>| {
+    let insert_certificates = move |certificates: Vec<FinalCertificate>, trust| {
         sink_meter.get().inspect(|meter| meter.add_heights(certificates.len() as u64));
-        sink_history.insert(&certificates).and_then(|()| sink_history.sync_for_checkpoint())
+        sink_history.insert_unchanged(certificates, trust).and_then(|()| sink_history.sync_for_checkpoint())
     };
     let copier = Copier::new(history.clone(), Arc::new(insert_certificates), CONCURRENT_CHUNK_COUNT);
     copier.set_sources(arguments.sources);
     let (mut indices, mut failures) = (Vec::new(), Vec::new());
-    copier.fetch_indices().await.into_iter().for_each(|result| {
+    copier.fetch_indices().collect::<Vec<_>>().await.into_iter().for_each(|result| {
         result.map(|index| indices.push(index)).unwrap_or_else(|failure| failures.push(failure))
     });
     ensure!(!indices.is_empty(), "no source has an index of segments: {}", failures.join("; "));
@@ -169,7 +170,7 @@ async fn run_import(arguments: ImportArguments) -> Result<String> {
     let total_count = last_height
         .map_or(0, |height| (height - anchor.get_first_height() + 1).saturating_sub(initial_count));
     meter.get_or_init(|| ProgressMeter::new("imported", total_count));
-    let first_failure = copy_offers(&copier, &history, offers).await;
+    let gaps = import_segments(&copier, &history, &indices).await;
     history.sync()?;
     let mut summary = format!("imported {} heights", count_heights(&history) - initial_count);
     if let Some(height) = history.get_highest_height() {
@@ -178,41 +179,21 @@ async fn run_import(arguments: ImportArguments) -> Result<String> {
             history.count_missing_heights()
         );
     }
-    match first_failure? {
-        Some(error) => bail!("{summary}; {error}"),
-        None => Ok(summary),
-    }
+    let ImportGaps { missing, failure } = gaps?;
+    let missing = (!missing.is_empty()).then(|| format!("the import lacks {}", describe_heights(&missing)));
+    let problems = Vec::from_iter(missing.into_iter().chain(failure.map(|error| error.to_string())));
+    ensure!(problems.is_empty(), "{summary}; {}", problems.join("; "));
+    Ok(summary)
 }
 
-/// Copies the segments of each source's offer. Returns the error of the lowest one that no source supplies.
-async fn copy_offers(
-    copier: &Copier,
-    history: &History,
-    offers: Vec<RangeInclusiveSet<u64>>,
-) -> Result<Option<CopyError>> {
-    let (mut attempted, mut lowest_failure) = (history.list_complete_segments(), None::<(u64, CopyError)>);
-    for offer in offers {
-        let segments = Vec::from_iter(offer.iter().flat_map(|segments| attempted.gaps(segments)));
-        let mut results = pin!(
-            copier.copy_segments(segments.into_iter().flatten().map(|segment| (segment, Scope::AllChunks)))
-        );
-        let mut failure_count = 0;
-        while failure_count < MAX_FAILURE_COUNT
-            && let Some((segment, result)) = results.next().await
-        {
-            attempted.insert(segment..=segment);
-            match result {
-                Ok(()) => failure_count = 0,
-                Err(error @ CopyError::Unavailable { .. }) => {
-                    failure_count += 1;
-                    lowest_failure.take_if(|(lowest, _)| *lowest > segment);
-                    lowest_failure.get_or_insert((segment, error));
-                }
-                Err(error) => return Err(error.into()),
-            }
-        }
-    }
-    Ok(lowest_failure.map(|(_, error)| error))
+fn describe_heights(heights: &RangeInclusiveSet<u64>) -> String {
+    let listed = heights
+        .iter()
+        .take(MAX_LISTED_RANGE_COUNT)
+        .map(|range| format!("{} to {}", range.start(), range.end()));
+    let remainder = heights.len().checked_sub(MAX_LISTED_RANGE_COUNT).filter(|count| *count > 0);
+    let parts = Vec::from_iter(listed.chain(remainder.map(|count| format!("and {count} more ranges"))));
+    format!("heights {}", parts.join(", "))
 }
 
 fn count_heights(history: &History) -> u64 {

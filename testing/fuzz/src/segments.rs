@@ -115,7 +115,7 @@ pub fn check_export(input: &[u8]) {
         write_file(&format_manifest_path(0), manifest);
         let history = Arc::new(create_history(&[]));
         let sink_history = history.clone();
-        let copier = Copier::new(history.clone(), Arc::new(move |list| sink_history.insert(&list)), 1);
+        let copier = Copier::new(history.clone(), Arc::new(move |list, _| sink_history.insert(&list)), 1);
         copier.set_sources(vec![Source::Directory(directory.path().into())]);
         let result = runtime.block_on(async {
             copier.filter_offered(&[0..=u64::MAX - 1].into()).await;

@@ -12,7 +12,8 @@ use crate::writer::Writer;
 
 impl History {
     /// Reads the whole file, and returns the heights whose records are invalid or absent, other than unsynced ones that
-    /// were never written or that power loss left incomplete. Insertions wait for it.
+    /// were never written or that power loss left incomplete, and missing ones that are no longer retained. Insertions wait
+    /// for it.
     pub fn find_damaged_heights(&self) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
         let _write_guard = self.writer.as_ref().map(|writer| writer.write_lock.lock());
         let index = self.contents.index.read();
@@ -30,6 +31,9 @@ impl History {
             })?;
         }
         damaged.extend(invalid);
+        if let Some(last_height) = self.get_first_retained_height().checked_sub(1) {
+            self.contents.list_gaps(0..=last_height).into_iter().for_each(|heights| damaged.remove(heights));
+        }
         Ok(damaged.into_iter().collect())
     }
 

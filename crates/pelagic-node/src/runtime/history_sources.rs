@@ -37,7 +37,7 @@ pub(crate) async fn copy_from_sources(
             continue;
         }
         let (sink_driver, layout) = (driver.clone(), history.get_segment_layout());
-        let deliver_chunk = move |certificates| {
+        let deliver_chunk = move |certificates, _| {
             sink_driver.deliver_input(Input::VerifiedChunk(certificates));
             Ok(())
         };

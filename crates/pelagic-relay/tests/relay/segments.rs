@@ -108,3 +108,123 @@ fn pruned_relay_refuses_another_variant_until_a_source_has_the_one_that_it_serve
         assert_eq!(relay.fetch_path("/v1/certificates/150.bin").status, 200);
     }
 }
+
+/// Returns a validator that has sealed three epochs. With `has_variant`, its height 50 differs.
+fn start_variant_origin(has_variant: bool) -> Origin {
+    let (origin, mut certificates) = (Origin::start_validator(&CHAIN).0, CHAIN.sign_range(1..=310));
+    if has_variant {
+        certificates[49] = CHAIN.sign_variant(50);
+    }
+    origin.publish_sealed_certificates(&CHAIN, &certificates);
+    origin
+}
+
+/// Returns once the relay has every seal, and only the retained heights.
+fn start_pruned_relay(options: &RelayOptions) -> RunningRelay {
+    let relay = RunningRelay::start_with(options);
+    wait_until(|| {
+        relay.fetch_path("/readyz").status == 200
+            && fetch_stored_ranges(&relay) == json!([[201, 310]])
+            && (0..3).all(|segment| {
+                relay.fetch_path(&format!("/v1/segments/{segment}/manifest.bin")).status == 200
+            })
+    });
+    relay
+}
+
+fn flip_bit(path: &Path, offset: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+}
+
+#[test]
+fn pruned_relay_keeps_its_bytes_after_losing_its_variants_or_its_seal() {
+    let ([sealing, with_variant], expected) =
+        ([false, true].map(start_variant_origin), CHAIN.sign_variant(50));
+    for (name, first_origin) in [("variants/variants-1", &sealing), ("seals/seal-0", &with_variant)] {
+        let directory = TempDir::new().unwrap();
+        let history = History::open(directory.path().join("history"), &CHAIN.anchor).unwrap();
+        history.insert(std::slice::from_ref(&expected)).unwrap();
+        drop(history);
+        drop(start_pruned_relay(&build_pruned_options(directory.path(), &[&first_origin.url])));
+        flip_bit(&directory.path().join("history").join(name), 50);
+        let relay = start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url]));
+        relay.fetch_path("/v1/certificates/50.bin").assert_error(503, "history_unavailable");
+        assert_eq!(relay.fetch_path("/v1/certificates/51.bin").status, 200);
+        drop(relay);
+        let relay =
+            start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url, &with_variant.url]));
+        assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, expected.encode(), "{name}");
+    }
+}
+
+#[test]
+fn pruned_relay_stores_no_old_height_of_a_lagging_upstream() {
+    let ((lagging, _), directory) = (start_validator(5), TempDir::new().unwrap());
+    let (leading, _) = start_validator(5);
+    let relay =
+        RunningRelay::start_with(&build_pruned_options(directory.path(), &[&leading.url, &lagging.url]));
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_connected_upstreams") == 2);
+    let mut certificates = CHAIN.sign_range(1..=310);
+    leading.publish_sealed_certificates(&CHAIN, &certificates);
+    wait_until(|| fetch_stored_ranges(&relay) == json!([[201, 310]]));
+    let expected = std::mem::replace(&mut certificates[49], CHAIN.sign_variant(50)).encode();
+    lagging.publish_certificates(&[certificates, CHAIN.sign_range(311..=311)].concat());
+    wait_until(|| {
+        let ranges = fetch_stored_ranges(&relay);
+        assert_eq!(ranges[0][0], 201, "{ranges}");
+        ranges[0][1] == 311
+    });
+    assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, expected);
+}
+
+#[test]
+fn relay_repairs_a_sealed_record_only_with_the_same_bytes() {
+    let ([sealing, with_variant], directory) =
+        ([false, true].map(start_variant_origin), TempDir::new().unwrap());
+    let relay = RunningRelay::start(&directory, &[&sealing.url]);
+    wait_until(|| {
+        fetch_stored_ranges(&relay) == json!([[1, 310]])
+            && relay.fetch_path("/v1/segments/index.json").parse_json() == json!({"sealed": [[0, 2]]})
+    });
+    drop(relay);
+    // The second record shows when the relay has tried a repair.
+    for height in [50, 52] {
+        flip_bit(&directory.path().join("history/certificates-v1-305.bin"), (height - 1) * 309 + 30);
+    }
+    let relay = RunningRelay::start(&directory, &[&with_variant.url]);
+    wait_until(|| relay.fetch_path("/v1/certificates/52.bin").status == 200);
+    relay.fetch_path("/v1/certificates/50.bin").assert_error(503, "history_unavailable");
+    drop(relay);
+    let relay = RunningRelay::start(&directory, &[&with_variant.url, &sealing.url]);
+    wait_until(|| fetch_stored_ranges(&relay) == json!([[1, 310]]));
+    assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, CHAIN.sign_height(50).encode());
+}
+
+#[test]
+fn pruned_relay_replaces_a_corrupt_seal_that_no_client_reads() {
+    let (origin, directory) = (start_variant_origin(false), TempDir::new().unwrap());
+    let _relay = start_pruned_relay(&build_pruned_options(directory.path(), &[&origin.url]));
+    let path = directory.path().join("history/seals/seal-0");
+    let expected = std::fs::read(&path).unwrap();
+    flip_bit(&path, 50);
+    wait_until(|| std::fs::read(&path).unwrap() == expected);
+}
+
+#[test]
+fn overloaded_source_hides_neither_a_sealed_upstream_nor_an_unsealed_one() {
+    let overloaded = MockServer::start(|_| MockResponse::from_status(429, b""));
+    for origin in [start_variant_origin(false), start_origin(310)] {
+        let directory = TempDir::new().unwrap();
+        let history = History::open(directory.path().join("history"), &CHAIN.anchor).unwrap();
+        history.insert(&CHAIN.sign_range(201..=310)).unwrap();
+        drop(history);
+        let relay = RunningRelay::start_with(&RelayOptions {
+            history_sources: vec![overloaded.url.parse().unwrap()],
+            ..build_pruned_options(directory.path(), &[&origin.url])
+        });
+        wait_until(|| relay.fetch_path("/readyz").status == 200);
+        assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, CHAIN.sign_height(50).encode());
+    }
+}

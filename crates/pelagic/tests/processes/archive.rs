@@ -52,6 +52,10 @@ fn export_seeds_a_new_disk_and_a_relay_directory_passes_the_audit() {
     assert!(import_history(&network, "relay", &network.nodes[1].client_url).status.success());
     let summary = network.workspace.expect_success("audit --data-directory relay");
     assert!(summary.starts_with(&format!("verified {sealed_count} final certificates")), "{summary}");
+    std::fs::remove_dir_all(network.workspace.join("relay/history")).unwrap();
+    std::fs::create_dir(network.workspace.join("relay/history")).unwrap();
+    let audit_arguments = format!("audit --data-directory relay --anchor {}", anchor.display());
+    network.workspace.expect_failure(&audit_arguments, 1, "relay/history is empty");
     let output = import_history(&network, "other", "absent");
     assert!(
         !output.status.success()

@@ -404,6 +404,11 @@ fn audit_fails_on_lost_misplaced_or_conflicting_certificates() {
     for record in [vec![0; RECORD_SIZE], [certificate, &checksum.to_be_bytes()].concat()] {
         patch_file(&path, &record, RECORD_SIZE);
         workspace.expect_failure(AUDIT, 1, "1 corrupt records, the first at height 2");
+        let listing = String::from_utf8(workspace.run_command(&format!("{AUDIT} --list")).stdout).unwrap();
+        assert!(
+            ["1 ", "3 "].iter().all(|height| listing.lines().any(|line| line.starts_with(height))),
+            "{listing}"
+        );
     }
     fs::write(&path, &intact).unwrap();
     workspace.expect_success(AUDIT);

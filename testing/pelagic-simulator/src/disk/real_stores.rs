@@ -286,4 +286,18 @@ mod tests {
         }
         assert!(lost_count > 0, "no crash has preceded the sync");
     }
+
+    /// The faults of the `disk-losses` seeds 4115291 and 4119211: a kill during the write, and then a power loss.
+    #[test]
+    fn seal_or_variants_that_a_restart_has_found_survive_the_next_crash() {
+        let (chain, mut found_count) = (TestChain::new(1, 4), 0);
+        for (seed, name) in (0..600).zip(["seal-1", "variants-1"].into_iter().cycle()) {
+            let mut contents = Contents::default();
+            contents.attach_real_stores(Some(&chain.anchor), seed);
+            found_count += usize::from(contents.interrupt_write(Write::Blob(name, b"contents")));
+            // It asserts that each blob of the contents is still there.
+            contents.crash_real_stores();
+        }
+        assert!(found_count > 0, "no write has taken effect");
+    }
 }

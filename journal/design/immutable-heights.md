@@ -1,0 +1,29 @@
+# Keeping the bytes of a sealed height
+
+A height can have several valid certificates, and a server's URL for it is `immutable`. 0.4.0 relied on the seal and the file of variants to restore a pruned or corrupt
+record. Three paths consulted neither, and each file was a single copy ([156](../bugs/156-sealed-height-changes-bytes.md)).
+
+## Relays and `import`
+
+| option | result |
+| --- | --- |
+| Take a sealed height only from a chunk of the stored seal | Argued, not built. A lost seal may be replaced by another, and a deleted file of variants looks like none. A seal whose chunks nobody serves would block heights that were never served. |
+| Refuse every chunk whose variants are corrupt | Argued, not built. It fails 1,024 heights forever, although an upstream has the variant. |
+| Compare with `digests-v1.bin`, which outlasts a record; an entry with 4 of 8 equal bytes counts as damaged | Built. It tolerated flipped bits, but `copy_resumes_after_a_crash_at_any_write` failed at once: a power loss can fill a block with garbage, which then refused its heights forever. |
+| **The same, with a checksum in each entry** | Chosen. 5 bytes of the hash stay, and 3 become a CRC. Only a seal, with its variants, overrules a damaged entry. So either one can be lost. At first any valid certificate did, which would have exposed every height that 0.4.0 had pruned. |
+
+The first 5 bytes are those of 0.4.0, so the file needs no migration, and a read adds the checksums. The entry of a height that 0.4.0 has pruned counts as damaged until that is fetched again, so losing its seal or variants can still change it.
+The comparison made the copy by ranges simpler: it verifies signatures, with or without a seal. Only the height that differs gets a 503, and no longer its chunk.
+
+An unsealed height is not compared. A power loss can keep the digest of a record that was never served, and a stream must not wait for that variant.
+
+## Validators
+
+The ledger counts a height as stored when it emits the write, so the history cannot refuse one. The ledger therefore ignores single certificates of sealed heights, and the copier repairs them
+under the stored seal.
+
+That cannot be unconditional. A variant may be left on no disk, and a hole in the last two epochs keeps a validator unready. The repair ends after eight *refusals* of the chunk.
+The usual limit of eight attempts would let a partition change the bytes. Counting only while peers answer probes was rejected, since the protocol must work without probes.
+
+Two cases remain, and each needs a corrupt record at a height with variants: the peers refuse the chunk, or a `history_sources` server with another seal answers first.
+A start also fetches a hole in the newest epoch forward, by signatures; that epoch has a seal only at its boundary, or if it has several segments.
