@@ -358,6 +358,24 @@ test("submits while the chain node lacks the block that confirms the clock, and 
   );
 });
 
+test("keeps no false timestamp of the block that confirms the clock", async (context) => {
+  const { mineBlocks, provider, validator, runStep } = await createFixture(context, 2);
+  await mineBlocks([0, 0]);
+  await runStep();
+  validator.finalizeBlocks();
+  await mineBlocks([40]);
+  const chain = new Chain(createRpcClient(new Endpoint(provider.url)));
+  const submitter = new BlockSubmitter(chain, validator, 0, new RoundSchedule([CLOCK]));
+  const timestampSeed = FALSIFICATION_COUNT - 2;
+  provider.behavior = createFalseReply(
+    0,
+    timestampSeed,
+    ({ params }) => params?.[0] === `0x${validator.certified[1]?.block_hash}`,
+  );
+  await assert.rejects(runStep(submitter), { code: "round_mismatch" });
+  assert.deepEqual(await runStep(submitter), [5]);
+});
+
 test("reports a block that stays uncertified, and still submits blocks and reports heights", async (context) => {
   const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 1);
   const submitter = createSubmitter(CLOCK);

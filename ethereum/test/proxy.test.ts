@@ -187,6 +187,17 @@ test("reports a server without proofs, and redacts the key that it quotes", asyn
   assert.match(error.message, /plan of \[redacted\]/);
 });
 
+test("reports a server that fails while no height becomes final", async () => {
+  let isDown = false;
+  const rpcUrl = await chain.startRpcServer((call) =>
+    isDown ? { error: { code: -32603 } } : chain.forwardCall(call),
+  );
+  const proxy = startProxy({ "rpc-url": rpcUrl });
+  await proxy.waitUntilReady();
+  isDown = true;
+  await proxy.waitForProblem("rpc_failed");
+});
+
 test("refuses a stale chain, and a height below the stored one", async () => {
   const freshness = { "genesis-time-ms": 0, "round-interval-ms": 500, "max-age-ms": 5000 };
   assert.match(await startProxy(freshness).waitForProblem("no_certificates"), /too_old/);

@@ -25,9 +25,8 @@ the head, and the consensus client would still build on its own.
 It keeps no finalized block of its own, and reads the node's tag at each update. A remembered one would be unknown to a node that has
 lost its disk, which would then refuse every update.
 
-**Limits.** An update that times out after 8 s releases the lock, although the node may still apply it. A head whose ancestors the
-node does not serve is passed on with the node's own finalized block, so only the node checks it. No other node than EthereumJS was
-run, since no package of Geth or Reth was available.
+**Limits.** A head whose ancestors the node does not serve is passed on with the certified block, so only the node checks it. No other node than
+EthereumJS was run, since no package of Geth or Reth was available. [Bug 166](../bugs/166-finalized-tag.md) changed the timeout and the choice of certificate.
 
 ## Wrong guesses
 

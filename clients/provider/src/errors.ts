@@ -12,6 +12,7 @@ const CODES = {
   chain_id_unknown: -32000,
   fork_unknown: -32000,
   nonce_unknown: -32000,
+  filter_unknown: -32000,
   transaction_unknown: -32001,
   not_final: -32001,
   not_canonical: -32001,

@@ -8,6 +8,7 @@ import { Cache } from "./cache.ts";
 import { type Hex, parseAnswer, toQuantity } from "./codec.ts";
 import { hasReason, ProviderError, requireMatch } from "./errors.ts";
 import { type Header, parseHeader } from "./header.ts";
+import { selectMaximum } from "./integers.ts";
 import type { RpcClient } from "./rpc.ts";
 import { Backoff } from "./scheduling.ts";
 
@@ -56,6 +57,11 @@ export class FinalHeaders {
         if (!hasReason(error, "state_unavailable") || !(await backoff.waitForRetry())) throw error;
       }
     }
+  }
+
+  /** Returns the lowest height whose header can be verified. */
+  getLowestHeight(): bigint {
+    return selectMaximum(0n, this.#client.anchor.firstHeight - MAX_ANCESTOR_DEPTH);
   }
 
   async isFinal(height: bigint): Promise<boolean> {

@@ -39,6 +39,10 @@ export class LogFilter {
       .map((values) => Array.from(values, computeBloomBits));
   }
 
+  countAlternatives(): number {
+    return this.#alternatives.reduce((count, values) => count + values.size, 0);
+  }
+
   matchesBloom(logsBloom: Hex): boolean {
     if (/^0x0*$/.test(logsBloom)) return false;
     const bloom = toBytes(logsBloom);

@@ -21,6 +21,7 @@ import {
 import { waitForFinalReceipt } from "./deposits.ts";
 import { ProviderError } from "./errors.ts";
 import { suggestGasPrice, suggestPriorityFee } from "./fees.ts";
+import { InstalledFilters } from "./filters.ts";
 import type { FinalChain } from "./final-chain.ts";
 import type { Header } from "./header.ts";
 import { selectMaximum } from "./integers.ts";
@@ -165,6 +166,7 @@ function createTransactionMethods(chain: FinalChain): Record<string, Method> {
 
 function createLogMethods(chain: FinalChain): Record<string, Method> {
   const { headers, blocks } = chain;
+  const filters = new InstalledFilters(chain);
 
   async function resolveRange(filter: Record<string, unknown>): Promise<[bigint, bigint]> {
     const { blockHash, fromBlock, toBlock } = filter;
@@ -189,6 +191,9 @@ function createLogMethods(chain: FinalChain): Record<string, Method> {
       const filter = new LogFilter(object);
       return collectLogs(headers, blocks, filter, ...(await resolveRange(object)));
     },
+    eth_newFilter: ([json]) => filters.installFilter(parseObject(json, "filter")),
+    eth_getFilterChanges: ([id], signal) => filters.pollFilter(QUANTITY.parse(id, "id"), signal),
+    eth_uninstallFilter: async ([id]) => filters.uninstallFilter(QUANTITY.parse(id, "id")),
     pelagic_proveLog: ([hash, logIndex]) =>
       proveLog(chain, HASH.parse(hash, "hash"), BigInt(QUANTITY.parse(logIndex, "logIndex"))),
   };

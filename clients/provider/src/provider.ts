@@ -26,7 +26,7 @@ export interface RequestArguments {
 }
 
 export interface VerifiedProvider {
-  /** Rejects with a `ProviderError`. `signal` ends `pelagic_waitForFinalReceipt`. */
+  /** Rejects with a `ProviderError`. `signal` ends `pelagic_waitForFinalReceipt`, and undoes a filter's poll. */
   // biome-ignore lint/suspicious/noExplicitAny: viem and ethers type each method's result themselves.
   request(request: RequestArguments, options?: { signal?: AbortSignal }): Promise<any>;
   /** EIP-1193 requires both. No event occurs: the chain is fixed, and there are no accounts. */
@@ -56,7 +56,7 @@ export function createVerifiedProvider(options: ProviderOptions): VerifiedProvid
         const runMethod = methods.get(request?.method);
         if (runMethod)
           return runMethod(parseArray(request.params ?? [], "params"), requestOptions?.signal);
-        // ethers recognizes this wording, and then polls `eth_getLogs` instead of a filter.
+        // ethers recognizes this wording as an unsupported operation.
         const message = `the method ${String(request?.method).slice(0, 100)} does not exist in this provider, which serves only what it can verify`;
         throw new ProviderError("unsupported_method", message);
       }),

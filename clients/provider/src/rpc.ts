@@ -6,6 +6,11 @@ import { Backoff } from "./scheduling.ts";
 
 const MAX_CONCURRENT_REQUEST_COUNT = 16;
 const MAX_RESPONSE_SIZE = 128 << 20;
+/** Bounds the heap of a parsed response. Honest ones have over 16 bytes per value. */
+const MAX_RESPONSE_VALUE_COUNT = MAX_RESPONSE_SIZE / 16;
+/** The server executes a call for these, so they get connections of their own, and delay no other read. */
+const EXECUTING_METHODS = ["eth_call", "eth_createAccessList"];
+const STATE_METHODS = ["eth_getProof", "eth_getCode", "eth_call"];
 const MAX_QUOTATION_LENGTH = 300;
 /** Nodes agree on no code for pruned state. A message that is not listed gives `rpc_failed`. */
 const PRUNED_STATE_PATTERN =
@@ -22,6 +27,21 @@ export interface RpcOptions {
   readonly rpcFetch?: typeof fetch;
 }
 
+/** The server has answered with a JSON-RPC error. */
+export class ServerError extends ProviderError {
+  readonly #fields: { readonly code?: unknown; readonly data?: unknown };
+
+  constructor(reason: ErrorReason, message: string, fields: object) {
+    super(reason, message);
+    this.#fields = fields;
+  }
+
+  /** A method, because libraries take any `code` and `data` of an error or its causes for the call's. */
+  getServerFields(): { readonly code?: unknown; readonly data?: unknown } {
+    return this.#fields;
+  }
+}
+
 export class RpcClient {
   readonly retryTimeoutMs: number;
   readonly #url: string;
@@ -29,6 +49,7 @@ export class RpcClient {
   readonly #timeoutMs: number;
   readonly #fetch: typeof fetch;
   readonly #limitConcurrency = pLimit(MAX_CONCURRENT_REQUEST_COUNT);
+  readonly #limitExecutions = pLimit(MAX_CONCURRENT_REQUEST_COUNT);
 
   constructor({ rpcUrl, rpcTimeoutMs = 10_000, retryTimeoutMs = 3000, rpcFetch }: RpcOptions) {
     const url = URL.canParse(rpcUrl) ? new URL(rpcUrl) : undefined;
@@ -61,7 +82,10 @@ export class RpcClient {
   /** Sends one request, once. */
   async sendRequest(method: string, params: unknown[]): Promise<unknown> {
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-    const [status, text] = await this.#limitConcurrency(() => this.#postBody(method, body));
+    const limitConcurrency = EXECUTING_METHODS.includes(method)
+      ? this.#limitExecutions
+      : this.#limitConcurrency;
+    const [status, text] = await limitConcurrency(() => this.#postBody(method, body));
     const { result, error } = parseResponse(text);
     if (error) throw convertServerError(method, params, error);
     if (status === 200 && result !== undefined) return result;
@@ -78,7 +102,7 @@ export class RpcClient {
     try {
       const init = { method: "POST", headers: this.#headers, body, signal };
       const response = await sendHttpRequest(this.#url, { ...init, redirect: "error" });
-      return [response.status, await readText(response)];
+      return [response.status, requireBoundedValues(await readText(response))];
     } catch (error) {
       const cause = signal.aborted
         ? `no answer within rpcTimeoutMs ${this.#timeoutMs}`
@@ -112,6 +136,16 @@ async function readText(response: Response): Promise<string> {
   }
 }
 
+function requireBoundedValues(text: string): string {
+  if (text.length <= MAX_RESPONSE_VALUE_COUNT) return text;
+  const separatorPattern = /[,[{]/g;
+  for (let count = 0; separatorPattern.test(text); count++) {
+    if (count === MAX_RESPONSE_VALUE_COUNT)
+      throw new Error(`the response has more than ${MAX_RESPONSE_VALUE_COUNT} values`);
+  }
+  return text;
+}
+
 function parseResponse(text: string): { result?: unknown; error?: object } {
   try {
     return JSON.parse(text) ?? {};
@@ -123,21 +157,27 @@ function parseResponse(text: string): { result?: unknown; error?: object } {
 function convertServerError(
   method: string,
   params: unknown[],
-  { code, message }: { code?: unknown; message?: unknown },
+  fields: { code?: unknown; message?: unknown },
 ): ProviderError {
-  // Libraries take this word in any message for the verified outcome of a call.
+  const { code, message } = fields;
+  // Libraries take these words in any message for the verified outcome of a call.
   const quotation = (typeof message === "string" ? message : "")
     .slice(0, MAX_QUOTATION_LENGTH)
-    .replace(/revert/gi, "[...]");
+    .replace(/revert|exceeds allowance/gi, "[...]");
   const createError = (reason: ErrorReason, summary: string): ProviderError =>
-    new ProviderError(reason, `${summary} (its unverified message: ${JSON.stringify(quotation)})`);
+    new ServerError(
+      reason,
+      `${summary} (its unverified message: ${JSON.stringify(quotation)})`,
+      fields,
+    );
   if (code === -32601)
     return createError("rpc_method_missing", `the RPC server does not offer ${method}`);
   if (method === "eth_sendRawTransaction")
     return createError("transaction_rejected", "the RPC server rejected the transaction");
-  if (!PRUNED_STATE_PATTERN.test(quotation))
+  // A revert's message has the contract's own text.
+  if (/revert/i.test(String(message)) || !PRUNED_STATE_PATTERN.test(quotation))
     return createError("rpc_failed", `the RPC server refused ${method}`);
-  if (method !== "eth_getProof" && method !== "eth_getCode")
+  if (!STATE_METHODS.includes(method))
     return createError("block_unavailable", `the RPC server has pruned the data of ${method}`);
   return createError(
     "state_unavailable",

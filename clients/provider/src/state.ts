@@ -32,7 +32,7 @@ const ACCOUNT = createStructCodec({
 const NODE_LIST = createListCodec(BYTES);
 const PROOFS = createStructCodec({
   accountProof: NODE_LIST,
-  storageProof: createListCodec(createStructCodec({ proof: NODE_LIST })),
+  storageProof: acceptNull(createListCodec(createStructCodec({ proof: acceptNull(NODE_LIST) }))),
 });
 
 export type Account = ValueOf<typeof ACCOUNT>;
@@ -85,7 +85,11 @@ export class FinalState {
     const cached = this.#codes.getValue(codeHash);
     if (cached) return cached;
     // A load is not shared: the state of another caller's block may be pruned.
-    const json = await this.#rpc.fetchResult("eth_getCode", [address, header.fields.number]);
+    const json = await this.#rpc.fetchResult(
+      "eth_getCode",
+      [address, header.fields.number],
+      describeMissingState(header.height),
+    );
     const code = parseAnswer("eth_getCode", () => BYTES.parse(json, "code"));
     requireMatch(`the code hash of ${address}`, computeHash(toBytes(code)), codeHash);
     return this.#codes.setValue(codeHash, code);
@@ -98,7 +102,11 @@ export class FinalState {
     slots: readonly Hex[],
   ): Promise<{ account: Account; values: Hex[] }> {
     // Not every node accepts a block hash here, and the root authenticates the answer anyway.
-    const json = await this.#rpc.fetchResult("eth_getProof", [address, slots, number]);
+    const json = await this.#rpc.fetchResult(
+      "eth_getProof",
+      [address, slots, number],
+      describeMissingState(height),
+    );
     const proofs = parseAnswer("eth_getProof", () => PROOFS.parse(json, "result"));
     const description = `account ${address} in block ${height}`;
     const leaf = await verifyStateProof(description, stateRoot, address, proofs.accountProof);
@@ -119,6 +127,15 @@ export class FinalState {
     }
     return { account, values };
   }
+}
+
+/** Go encodes an empty list as null. */
+function acceptNull<Value>(codec: Codec<Value[]>): Codec<Value[]> {
+  return { ...codec, parse: (json, name) => codec.parse(json ?? [], name) };
+}
+
+function describeMissingState(height: bigint): string {
+  return `the RPC server lacks the state of block ${height}: it is behind, or follows another chain`;
 }
 
 function decodeLeaf<Value>(codec: Codec<Value>, leaf: Uint8Array): Value {

@@ -10,13 +10,14 @@ import { type Hex, parseAnswer, parseObject, QUANTITY, toBytes, toQuantity } fro
 import { ProviderError, requireMatch } from "./errors.ts";
 import type { Header } from "./header.ts";
 import type { FinalHeaders } from "./headers.ts";
+import { selectMaximum } from "./integers.ts";
 import type { Inclusion } from "./receipt.ts";
 import type { RpcClient } from "./rpc.ts";
 import { Backoff } from "./scheduling.ts";
 import type { FinalState } from "./state.ts";
 import { Transaction } from "./transaction.ts";
 
-/** How many of the latest blocks are searched for the transaction that used a nonce. */
+/** How many of the latest blocks are read to find the use of a nonce. Earlier ones need old state. */
 const SEARCHED_BLOCK_COUNT = 256n;
 const TRANSACTION_CACHE_SIZE = 16 << 20;
 const CACHED_NONCE_COUNT = 16_384;
@@ -89,7 +90,7 @@ export class TransactionTracker {
           )
         : await this.#headers.getHeader(knownHeight);
     if (!last) return undefined;
-    const inclusion = await this.#searchNonce(last, sender, toQuantity(nonce));
+    const inclusion = await this.#searchNonce(last, sender, nonce);
     this.#nonceHeights.setValue(key, inclusion.header.height);
     return inclusion;
   }
@@ -135,18 +136,36 @@ export class TransactionTracker {
     });
   }
 
-  async #searchNonce(last: Header, sender: Hex, nonce: Hex): Promise<Inclusion> {
-    for await (const header of this.#headers.iterateHeaders(last, SEARCHED_BLOCK_COUNT)) {
-      const inclusion = (await this.#blocks.listInclusions(header)).find(
+  /** `nonce` is used in the state of `last`. */
+  async #searchNonce(last: Header, sender: Hex, nonce: bigint): Promise<Inclusion> {
+    const findInclusion = async (header: Header): Promise<Inclusion | undefined> =>
+      (await this.#blocks.listInclusions(header)).find(
         ({ transaction }) =>
-          transaction.fields.nonce === nonce && transaction.getSender() === sender,
+          transaction.fields.nonce === toQuantity(nonce) && transaction.getSender() === sender,
       );
+    for await (const header of this.#headers.iterateHeaders(last, SEARCHED_BLOCK_COUNT)) {
+      const inclusion = await findInclusion(header);
       if (inclusion) return inclusion;
     }
+    const header = await this.#findFirstUse(last, sender, nonce);
+    const inclusion = await findInclusion(header);
+    if (inclusion) return inclusion;
     throw new ProviderError(
       "transaction_unknown",
-      `nonce ${BigInt(nonce)} of ${sender} is used, but by no transaction of the latest ${SEARCHED_BLOCK_COUNT} final blocks`,
+      `nonce ${nonce} of ${sender} is used in block ${header.height} or earlier, but by no transaction that can be verified`,
     );
+  }
+
+  /** Returns the lowest verifiable header in whose state `nonce` is used. It is an exponential search. */
+  async #findFirstUse(last: Header, sender: Hex, nonce: bigint): Promise<Header> {
+    let [first, minHeight] = [last, this.#headers.getLowestHeight()];
+    for (let distance = SEARCHED_BLOCK_COUNT; minHeight < first.height; distance *= 2n) {
+      const height = selectMaximum(first.height - distance, (minHeight + first.height) / 2n);
+      const header = await this.#headers.getHeader(height);
+      if ((await this.#state.getNonce(header, sender)) > nonce) first = header;
+      else minHeight = height + 1n;
+    }
+    return first;
   }
 }
 

@@ -1,10 +1,10 @@
 /** `eth_call` and `eth_estimateGas` agree with anvil's EVM, or say why they cannot answer. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { encodeErrorResult, type Hex, pad, toHex } from "viem";
+import { concat, encodeErrorResult, type Hex, pad, toHex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { formatTransactionRequest } from "viem/utils";
-import { createFileScope } from "../../test-support/helpers.ts";
+import { createFileScope, waitUntil } from "../../test-support/helpers.ts";
 import {
   assertRejects,
   type CertifiedChain,
@@ -90,6 +90,90 @@ test("reports a revert with its data, and other failures by name", async () => {
   }
 });
 
+test("gives a call 50 million gas although a block has less", async (context) => {
+  const chain = await startCertifiedChain(context, { "gas-limit": 10_000_000 });
+  const readGas = createProbe("5a");
+  assert.ok(BigInt(await chain.createProvider().sendCall("eth_call", readGas)) > 49_000_000n);
+});
+
+test("estimates no more gas than Osaka allows in a transaction", async () => {
+  const requireGas = (gas: number): Hex =>
+    `0x63${pad(toHex(gas), { size: 4 }).slice(2)}5a11600b57fe5b`;
+  const estimateGas = (gas: number, osakaTime?: number) =>
+    createProvider({ osakaTime }).sendCall("eth_estimateGas", { data: requireGas(gas) });
+  for (const osakaTime of [0, undefined])
+    assert.ok((await estimateGas(16_720_000, osakaTime)) <= 2 ** 24);
+  await assertRejects(estimateGas(20_000_000, 0), "execution_failed");
+  await assertRejects(estimateGas(20_000_000), "fork_unknown");
+});
+
+test("gives no result that the node's unknown fork changes", async () => {
+  // To a provider for which Osaka never activates, it is an unknown fork with Prague's header.
+  const { sendCall } = createProvider({ osakaTime: Infinity });
+  const countLeadingZeros = createProbe("60011e");
+  // Osaka raises the least cost of MODEXP, which the first and the last call depend on.
+  const callModexp = "600060006000600060055afa50";
+  for (const [method, call] of [
+    ["eth_call", createProbe(`5a${callModexp}5a9003`)],
+    ["eth_call", countLeadingZeros],
+    ["eth_estimateGas", countLeadingZeros],
+  ] as const)
+    await assertRejects(sendCall(method, call), "verification_failed", /other rules/);
+  const estimate = sendCall("eth_estimateGas", { data: `0x${callModexp.repeat(100)}` });
+  await assertRejects(estimate, "rpc_failed", /OutOfGas/);
+});
+
+test("gives a call the real base fee, although the node gives it 0", async () => {
+  const rpcUrl = await chain.startRpcServer((call) =>
+    call.method === "eth_call" ? { result: pad("0x") } : chain.forwardCall(call),
+  );
+  const { baseFeePerGas } = await sendCall("eth_getBlockByNumber", "latest");
+  assert.equal(
+    await createProvider({ rpcUrl }).sendCall("eth_call", createProbe("48")),
+    pad(baseFeePerGas),
+  );
+});
+
+test("refuses an input with which a precompile would block the event loop", async () => {
+  const { sendCall } = createProvider({ osakaTime: Infinity });
+  for (const [address, data] of [
+    ["0x05", concat([pad("0x01"), pad(toHex(1025)), pad("0x01")])],
+    ["0x08", pad("0x", { size: 33 * 192 })],
+    ["0x09", pad(pad(toHex(500_001), { size: 4 }), { size: 213, dir: "right" })],
+    ["0x0c", pad("0x", { size: 129 * 160 })],
+    ["0x0e", pad("0x", { size: 33 * 288 })],
+    ["0x0f", pad("0x", { size: 33 * 384 })],
+  ] as const)
+    await assertRejects(
+      sendCall("eth_call", { to: pad(address, { size: 20 }), data }),
+      "limit_exceeded",
+    );
+});
+
+test("checks the deadline in code without a jump", async (context) => {
+  const hashMemory = "62010000600020";
+  const call = { data: `0x${hashMemory.repeat(100)}` };
+  await sendCall("eth_call", call);
+  let nowMs = performance.now();
+  // Each reading of the clock advances it, so the deadline passes after 30 of them.
+  context.mock.method(performance, "now", () => (nowMs += 1000));
+  await assertRejects(sendCall("eth_call", call, "0x3"), "limit_exceeded", /30000 ms/);
+});
+
+test("serves other reads while the server executes calls", async () => {
+  let [callCount, isStalled] = [0, true];
+  const rpcUrl = await chain.startRpcServer(async (call) => {
+    if (call.method === "eth_call" && ++callCount) await waitUntil("the balance", () => !isStalled);
+    return chain.forwardCall(call);
+  });
+  const { sendCall } = createProvider({ rpcUrl });
+  const calls = Array.from({ length: 16 }, () => sendCall("eth_call", { to: RECIPIENT }));
+  await waitUntil("16 calls", () => callCount === 16);
+  assert.equal(await sendCall("eth_getBalance", pad("0xabcd", { size: 20 })), "0x0");
+  isStalled = false;
+  await Promise.all(calls);
+});
+
 test("lets the event loop run during an endless loop", async () => {
   const call = { data: "0x5b600056", gas: toHex(600_000) };
   await sendCall("eth_call", {}, "0x2");
@@ -111,7 +195,7 @@ test("refuses a result that depends on the fork, unless osakaTime is pinned", as
     "eth_call",
     countLeadingZeros,
   );
-  await assertRejects(early, "execution_failed", /invalid opcode/);
+  await assertRejects(early, "verification_failed", /rules of prague:/);
 });
 
 test("refuses precompiles that it lacks, also in a nested call", async () => {
@@ -133,13 +217,17 @@ test("proves the slots of a call in a few requests", async () => {
 });
 
 test("passes on no revert that the server invents", async () => {
-  const error = { code: 3, message: "execution reverted", data: "0x12345678" };
+  const error = {
+    code: 3,
+    message: "execution reverted: gas required exceeds allowance",
+    data: "0x12345678",
+  };
   const rpcUrl = await chain.startRpcServer((call) =>
     call.method === "eth_getProof" ? { error } : chain.forwardCall(call),
   );
   await assert.rejects(createProvider({ rpcUrl }).sendCall("eth_call", { to: sample }), {
     code: -32002,
     data: { reason: "rpc_failed" },
-    message: /^(?!.*revert)/,
+    message: /^(?!.*(revert|exceeds allowance))/,
   });
 });

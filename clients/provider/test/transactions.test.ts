@@ -132,3 +132,25 @@ test("verifies a blob transaction, whose blobs are in neither its hash nor the t
   } = block.transactions[0];
   assert.deepEqual(receipt.transaction, { ...expected, blockHash });
 });
+
+test("proves a replacement that is older than the blocks that it reads", async (context) => {
+  const chain = await startCertifiedChain(context, { "prune-history": 1000 });
+  const { sendCall, waitForFinalReceipt } = chain.createProvider();
+  await chain.mineBlocks(20);
+  const replaced = await sendCall(
+    "eth_sendRawTransaction",
+    await chain.signTransaction({ to: RECIPIENT }),
+  );
+  const replacement = await chain.sendTransaction({
+    to: RECIPIENT,
+    nonce: 1,
+    gasPrice: parseGwei("200"),
+  });
+  await chain.finalizeBlocks(300);
+  assert.equal(await sendCall("eth_getTransactionReceipt", replaced), null);
+  await assertRejects(
+    waitForFinalReceipt(replaced),
+    "transaction_replaced",
+    new RegExp(replacement),
+  );
+});

@@ -1,6 +1,6 @@
-/** The ordinary flows of viem and ethers, on a chain whose finality trails its head. */
+/** The ordinary flows of viem and ethers, on the node and on the provider. Blocks become final in batches. */
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { BrowserProvider, Contract, ContractFactory, type InterfaceAbi, Wallet } from "ethers";
 import { type Address, createWalletClient, custom, parseGwei, publicActions } from "viem";
@@ -8,13 +8,14 @@ import { foundry } from "viem/chains";
 import { FUNDED_KEY } from "../../../ethereum/test-support/anvil.ts";
 import { createFileScope, waitUntil } from "../../test-support/helpers.ts";
 import { type Json, RECIPIENT, Sample, SENDER, startCertifiedChain } from "./certified-chain.ts";
+import { stopProvider } from "./ethers.ts";
 
 const scope = createFileScope();
 const chain = await startCertifiedChain(scope);
 let [isStopped, isMining] = [false, true];
 const producer = (async () => {
   while (!isStopped) {
-    if (isMining) await chain.mineBlocks();
+    if (isMining) await chain.mineBlocks(3);
     await setTimeout(150);
     await chain.finalizeBlocks(0);
   }
@@ -23,7 +24,15 @@ scope.after(() => {
   isStopped = true;
   return producer;
 });
-const createProvider = () => chain.createProvider({ retryTimeoutMs: 30_000 });
+const SERVERS = {
+  node: () => ({
+    async request({ method, params = [] }: Json) {
+      const { result, error } = await chain.forwardCall({ method, params });
+      return error ? Promise.reject(Object.assign(new Error(), error)) : result;
+    },
+  }),
+  provider: () => chain.createProvider({ retryTimeoutMs: 30_000 }),
+};
 
 /** Sends a transaction and its replacement into one block. */
 async function pauseMining<Result>(sendTransactions: () => Promise<Result>): Promise<Result> {
@@ -41,11 +50,11 @@ function assertConsecutive(heights: readonly number[]): void {
   );
 }
 
-test("viem", async (context) => {
+async function runViem(context: TestContext, server: Json): Promise<void> {
   const client = createWalletClient({
     account: SENDER,
     chain: foundry,
-    transport: custom(createProvider()),
+    transport: custom(server),
     pollingInterval: 100,
   }).extend(publicActions);
   const [heights, events, errors]: [number[], Json[], Error[]] = [[], [], []];
@@ -94,13 +103,13 @@ test("viem", async (context) => {
   await waitUntil("three events and blocks", () => events.length >= 3 && heights.length >= 3);
   assert.deepEqual([events, errors], [[1n, 2n, 3n], []]);
   assertConsecutive(heights);
-});
+}
 
-test("ethers", async (context) => {
+async function runEthers(context: TestContext, server: Json): Promise<void> {
   // By default ethers repeats its answers for 250 ms, a used nonce included.
   const options = { pollingInterval: 100, cacheTimeout: -1 };
-  const provider = new BrowserProvider(createProvider(), undefined, options);
-  context.after(() => provider.destroy());
+  const provider = new BrowserProvider(server, undefined, options);
+  context.after(() => stopProvider(provider));
   const wallet = new Wallet(FUNDED_KEY, provider);
   const [heights, events]: [number[], bigint[]] = [[], []];
   await provider.on("block", (height) => heights.push(height));
@@ -110,7 +119,7 @@ test("ethers", async (context) => {
   await deployment.waitForDeployment();
   const contract: Json = new Contract(deployment.target, abi, wallet);
   await contract.on("Stored", (_sender: string, _key: bigint, value: bigint) => events.push(value));
-  // ethers subscribes after its request for a filter has failed, and at the next block.
+  // ethers installs its filter in the background.
   const blockCount = heights.length;
   await waitUntil("two more blocks", () => heights.length >= blockCount + 2);
 
@@ -130,4 +139,9 @@ test("ethers", async (context) => {
   await waitUntil("three events", () => events.length >= 3);
   assert.deepEqual(events, [1n, 2n, 3n]);
   assertConsecutive(heights);
-});
+}
+
+for (const [name, createServer] of Object.entries(SERVERS)) {
+  test(`viem on the ${name}`, (context) => runViem(context, createServer()));
+  test(`ethers on the ${name}`, (context) => runEthers(context, createServer()));
+}

@@ -5,7 +5,14 @@ import { PelagicClient } from "pelagic-client";
 import { ProviderError } from "pelagic-provider";
 import { type Hex, pad } from "viem";
 import { createFileScope } from "../../test-support/helpers.ts";
-import { type Call, type Json, RECIPIENT, SENDER, startCertifiedChain } from "./certified-chain.ts";
+import {
+  assertRejects,
+  type Call,
+  type Json,
+  RECIPIENT,
+  SENDER,
+  startCertifiedChain,
+} from "./certified-chain.ts";
 
 const chain = await startCertifiedChain(createFileScope());
 const { sample, askAnvil } = chain;
@@ -82,3 +89,26 @@ for (const [name, code] of Object.entries(PROBES)) {
     }
   });
 }
+
+test("accepts null for an empty list of proofs, and takes a null result for a server that lags", async () => {
+  let nullCount = 0;
+  const rpcUrl = await chain.startRpcServer(async (call) => {
+    const answer = await chain.forwardCall(call);
+    if (call.method !== "eth_getProof") return answer;
+    if (nullCount-- > 0) return { result: null };
+    const storageProof = call.params[1].length > 0 ? [{ proof: null }] : null;
+    return { result: { ...answer.result, storageProof } };
+  });
+  const { sendCall } = chain.createProvider({ rpcUrl });
+  assert.equal(BigInt(await sendCall("eth_getStorageAt", `0x${"11".repeat(20)}`, "0x0")), 0n);
+  assert.equal(await sendCall("eth_getBalance", `0x${"12".repeat(20)}`), "0x0");
+  await assertRejects(sendCall("eth_getStorageAt", chain.sample, "0x0"), "verification_failed");
+  nullCount = 1;
+  await assertRejects(sendCall("eth_getBalance", `0x${"13".repeat(20)}`), "block_unavailable");
+});
+
+test("parses no response whose values would exhaust the heap", async () => {
+  const text = `{"result":[${"0,".repeat(9 << 20)}0]}`;
+  const { sendCall } = chain.createProvider({ rpcFetch: async () => new Response(text) });
+  await assertRejects(sendCall("eth_getBalance", chain.sample), "rpc_failed", /values/);
+});

@@ -40,6 +40,8 @@ export class RoundHistory {
       // A failed request takes over a second, for which no block may wait.
       void this.#fetchStart(run).catch(() => undefined);
     }
+    // The cache has this header, unless a problem has cleared it for a second read.
+    if (run.start) await this.#fetchStart(run).catch(() => undefined);
     return run.start;
   }
 

@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import type { FreshnessOptions, TrustAnchor } from "pelagic-client";
 import { DirectoryStore } from "pelagic-client/node";
 import { createVerifiedProvider, ProviderError, type VerifiedProvider } from "pelagic-provider";
@@ -37,10 +38,13 @@ export async function runProxy(options: ProxyOptions, freshness?: FreshnessOptio
   await service.repeatTask("state", READINESS_INTERVAL_MS, () => probeState(provider));
 }
 
-/** A balance needs a certificate, a header and a proof. */
+/** A balance needs a certificate, a header and a proof. No cache has that of a random address. */
 async function probeState(provider: VerifiedProvider): Promise<void> {
   try {
-    await provider.request({ method: "eth_getBalance", params: [`0x${"0".repeat(40)}`] });
+    await provider.request({
+      method: "eth_getBalance",
+      params: [`0x${randomBytes(20).toString("hex")}`],
+    });
   } catch (error) {
     if (!(error instanceof ProviderError)) throw error;
     const code = error.reason === "certificate_unavailable" ? "no_certificates" : "rpc_failed";

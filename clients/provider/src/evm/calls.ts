@@ -10,9 +10,12 @@ import { selectMaximum, selectMinimum } from "../integers.ts";
 import { TimeSlice } from "../scheduling.ts";
 import { StateReader } from "./call-state.ts";
 import { type CallContext, executeTransaction, type Outcome } from "./execution.ts";
+import { fetchServerOutcome } from "./server-check.ts";
 
 /** geth's default limit. */
 const MAX_GAS = 50_000_000n;
+/** EIP-7825. */
+const MAX_OSAKA_TRANSACTION_GAS = 1n << 24n;
 const TIMEOUT_MS = 30_000;
 /** An estimate exceeds the least sufficient gas by at most its 64th part. */
 const ESTIMATE_TOLERANCE_DIVISOR = 64n;
@@ -26,6 +29,7 @@ export async function runCall(
   const [context, forks, gasLimit] = await prepareCall(chain, header, request);
   const outcomes = await executeInEachFork(context, forks, gasLimit);
   requireAgreement(header, outcomes, ({ failure, output }) => `${failure}:${output}`);
+  await requireServerOutcome(chain, context, forks, gasLimit, outcomes);
   return requireSuccess(outcomes[0] as Outcome).output;
 }
 
@@ -35,9 +39,23 @@ export async function estimateGas(
   header: Header,
   request: CallRequest,
 ): Promise<bigint> {
-  const [context, forks, gasLimit] = await prepareCall(chain, header, request);
-  const outcomes = await executeInEachFork(context, forks, gasLimit);
-  requireAgreement(header, outcomes, ({ failure, output }) => failure && `${failure}:${output}`);
+  const [context, forks, callGas] = await prepareCall(chain, header, request);
+  const blockGas = selectMinimum(callGas, request.gas ?? BigInt(header.fields.gasLimit));
+  const gasLimit = forks.includes("osaka")
+    ? selectMinimum(blockGas, MAX_OSAKA_TRANSACTION_GAS)
+    : blockGas;
+  let outcomes = await executeInEachFork(context, forks, gasLimit);
+  if (outcomes.some(({ failure }) => failure)) {
+    // Under Prague, the transaction may succeed with more gas.
+    const uncapped =
+      gasLimit < blockGas ? await executeInEachFork(context, forks.slice(0, -1), blockGas) : [];
+    requireAgreement(
+      header,
+      [...outcomes, ...uncapped],
+      ({ failure, output }) => `${failure}:${output}`,
+    );
+    await requireServerOutcome(chain, context, forks, gasLimit, outcomes);
+  }
   const gasUsed = selectMaximum(0n, ...outcomes.map((outcome) => requireSuccess(outcome).gasUsed));
   // Most transactions need what they use, or also the 64th part that a call withholds (EIP-150).
   const guesses = [gasUsed, ((gasUsed + CALL_STIPEND) * 64n) / 63n];
@@ -47,8 +65,9 @@ export async function estimateGas(
     const trialGas = selectMinimum(guesses.shift() ?? midpoint, sufficient - 1n);
     const trials = await executeInEachFork(context, forks, trialGas);
     if (trials.some(({ failure }) => failure)) insufficient = trialGas;
-    else sufficient = trialGas;
+    else [sufficient, outcomes] = [trialGas, trials];
   }
+  await requireServerOutcome(chain, context, forks, sufficient, outcomes);
   return sufficient;
 }
 
@@ -72,17 +91,18 @@ async function prepareCall(
     headers,
     reader: new StateReader(rpc, state, header, request),
     getChainId: () => rules.getChainId(),
+    baseFee: BigInt(header.fields.baseFeePerGas ?? 0),
     timeSlice: new TimeSlice(),
     requireTime() {
       if (performance.now() < deadlineMs) return;
       throw new ProviderError("limit_exceeded", `the call takes more than ${TIMEOUT_MS} ms`);
     },
   };
-  return [context, forks, selectGasLimit(header, request, BigInt(account.balance))];
+  return [context, forks, selectGasLimit(request, BigInt(account.balance))];
 }
 
-/** Returns the requested gas, or else as much as fits in a block and `balance` pays for. */
-function selectGasLimit({ fields }: Header, request: CallRequest, balance: bigint): bigint {
+/** Returns the requested gas, or else as much as `balance` pays for. */
+function selectGasLimit(request: CallRequest, balance: bigint): bigint {
   const { from, gas, value, maxFeePerGas } = request;
   if (gas !== undefined && gas > MAX_GAS)
     throw new ProviderError("limit_exceeded", `call.gas is ${gas}, and the limit is ${MAX_GAS}`);
@@ -92,7 +112,7 @@ function selectGasLimit({ fields }: Header, request: CallRequest, balance: bigin
     throw new ProviderError("execution_failed", message);
   }
   const affordableGas = maxFeePerGas === 0n ? MAX_GAS : (balance - value) / maxFeePerGas;
-  return gas ?? selectMinimum(BigInt(fields.gasLimit), MAX_GAS, affordableGas);
+  return gas ?? selectMinimum(MAX_GAS, affordableGas);
 }
 
 async function executeInEachFork(
@@ -114,6 +134,36 @@ function requireAgreement(
   throw new ProviderError(
     "fork_unknown",
     `the result differs between Prague and Osaka, and block ${height} may be of either; set osakaTime (the proxy's --osaka-time)`,
+  );
+}
+
+/** Throws unless the server's execution with `gasLimit` has one of `outcomes`, which are those of `forks`. */
+async function requireServerOutcome(
+  { rpc }: FinalChain,
+  context: CallContext,
+  forks: readonly Fork[],
+  gasLimit: bigint,
+  outcomes: readonly Outcome[],
+): Promise<void> {
+  const { request, reader } = context;
+  const { header } = reader;
+  const isExpected = await fetchServerOutcome(
+    rpc,
+    header,
+    request,
+    gasLimit,
+    outcomes[0] as Outcome,
+  );
+  if (outcomes.some(isExpected)) return;
+  // Nodes run a call without fees on a base fee of 0.
+  if (
+    request.maxFeePerGas === 0n &&
+    (await executeInEachFork({ ...context, baseFee: 0n }, forks, gasLimit)).some(isExpected)
+  )
+    return;
+  throw new ProviderError(
+    "verification_failed",
+    `the RPC server's outcome of the call in block ${header.height} differs from that by the rules of ${forks.join(" or ")}: the chain has other rules, or the server is dishonest`,
   );
 }
 

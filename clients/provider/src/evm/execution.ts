@@ -2,7 +2,7 @@
 
 import { createCustomCommon, Mainnet } from "@ethereumjs/common";
 import { createEVM, type EVM, type EVMOpts, type Message } from "@ethereumjs/evm";
-import { Account, type Address, createAddressFromString } from "@ethereumjs/util";
+import { Account, createAddressFromString } from "@ethereumjs/util";
 import type { CallRequest } from "../call-request.ts";
 import type { Fork } from "../chain-rules.ts";
 import { type Hex, toBytes, toHex } from "../codec.ts";
@@ -13,13 +13,10 @@ import { selectMaximum, selectMinimum } from "../integers.ts";
 import type { TimeSlice } from "../scheduling.ts";
 import { type Authorization, recoverAuthority } from "../transaction.ts";
 import { CallState, type StateReader } from "./call-state.ts";
+import { requireSupportedTarget } from "./precompile-limits.ts";
 
 const JUMPDEST = 0x5b;
 const CHAINID = 0x46;
-const KZG_PRECOMPILE = 0x0an;
-const P256_PRECOMPILE = 0x100n;
-/** Chains put their own precompiles at low addresses, where the state shows no code. */
-const MAX_PRECOMPILE_ADDRESS = 0x1fffn;
 const DELEGATION_PREFIX = "0xef0100";
 
 export interface CallContext {
@@ -28,6 +25,8 @@ export interface CallContext {
   readonly headers: FinalHeaders;
   /** Called only if the execution depends on the chain id, which may be unknown. */
   readonly getChainId: () => Promise<bigint>;
+  /** The result of `BASEFEE`. */
+  readonly baseFee: bigint;
   readonly timeSlice: TimeSlice;
   /** Throws if the request has taken too long. */
   readonly requireTime: () => void;
@@ -46,7 +45,7 @@ export async function executeTransaction(
   fork: Fork,
   gasLimit: bigint,
 ): Promise<Outcome> {
-  const { request, reader } = context;
+  const { request, reader, baseFee } = context;
   const state = new CallState(reader);
   const evm = await createMachine(context, fork, state);
   const [intrinsicGas, floorGas] = computeIntrinsicGas(request, evm);
@@ -55,8 +54,7 @@ export async function executeTransaction(
 
   const caller = createAddressFromString(request.from);
   const account = (await state.getAccount(caller)) ?? new Account();
-  const tippedPrice =
-    BigInt(reader.header.fields.baseFeePerGas ?? 0) + request.maxPriorityFeePerGas;
+  const tippedPrice = baseFee + request.maxPriorityFeePerGas;
   const gasPrice = selectMinimum(tippedPrice, request.maxFeePerGas);
   account.balance -= gasLimit * gasPrice;
   account.nonce++;
@@ -66,7 +64,7 @@ export async function executeTransaction(
     await applyAuthorization(context, evm, authorization);
 
   const { execResult } = await evm.runCall({
-    block: { header: createBlockHeader(reader.header) },
+    block: { header: createBlockHeader(reader.header, baseFee) },
     caller,
     to: request.to ? createAddressFromString(request.to) : undefined,
     data: toBytes(request.data),
@@ -113,22 +111,17 @@ async function createMachine(context: CallContext, fork: Fork, state: CallState)
       },
     ],
   });
-  evm.events.on("beforeMessage", (message: Message) => requireKnownTarget(evm, message));
+  // Every slow opcode has a dynamic cost, and the library's only other hook slows each step.
+  // biome-ignore lint/complexity/useLiteralKeys: The property is protected.
+  for (const entry of new Set(evm["_opcodeMap"])) {
+    const { gasHandler } = entry;
+    entry.gasHandler = async (...parameters) => {
+      await pauseExecution();
+      return gasHandler(...parameters);
+    };
+  }
+  evm.events.on("beforeMessage", (message: Message) => requireSupportedTarget(evm, message));
   return evm;
-}
-
-function requireKnownTarget(evm: EVM, message: Message): void {
-  if (!message.to) return;
-  const target: Address = message.codeAddress;
-  const index = BigInt(target.toString());
-  const isStandard = evm.getPrecompile(target) !== undefined;
-  if (isStandard && index === KZG_PRECOMPILE)
-    throw new ProviderError("unsupported_feature", "the call uses the KZG precompile");
-  // Libraries probe for P256VERIFY, and fall back where it is absent.
-  if (isStandard || index === 0n || index === P256_PRECOMPILE || message.data.length === 0) return;
-  if (index > MAX_PRECOMPILE_ADDRESS) return;
-  const text = `the call sends data to ${target}, which may be a precompile that Ethereum lacks`;
-  throw new ProviderError("unsupported_feature", text);
 }
 
 /** Returns the gas that is charged before the execution, and the least that is charged in all. */
@@ -178,7 +171,7 @@ async function applyAuthorization(
   await stateManager.putCode(authority, toBytes(delegation));
 }
 
-function createBlockHeader({ height, fields }: Header) {
+function createBlockHeader({ height, fields }: Header, baseFeePerGas: bigint) {
   return {
     number: height,
     coinbase: createAddressFromString(fields.miner),
@@ -186,7 +179,7 @@ function createBlockHeader({ height, fields }: Header) {
     difficulty: BigInt(fields.difficulty),
     prevRandao: toBytes(fields.mixHash),
     gasLimit: BigInt(fields.gasLimit),
-    baseFeePerGas: BigInt(fields.baseFeePerGas ?? 0),
+    baseFeePerGas,
     getBlobGasPrice(): bigint {
       if (fields.excessBlobGas === "0x0") return 1n;
       const message = "the call reads BLOBBASEFEE, which depends on the chain's blob schedule";
