@@ -1,7 +1,7 @@
 //! Finds the newest records in the content of the two files, and proves that no confirmed commit is missing. It does no I/O.
 //!
-//! A file is *terminated* if the trailer of its last write is valid, which proves that no later write to it has started.
-//! If that write has the sequence number `s`, no commit above `s + 1` has started, so none above `s` is confirmed.
+//! A file is *terminated* if the trailer of its last write is valid, and so is a frame in its first two blocks. That proves
+//! that no later write to it has ended. If the write has the sequence number `s`, no commit above `s` is confirmed.
 //!
 //! | state | result |
 //! | --- | --- |
@@ -62,12 +62,12 @@ impl FileScan {
             .find(|frame| frame.kind != FrameKind::Entry)
     }
 
-    /// Returns the sequence number of the last write that has started in the file, if it is terminated.
-    fn find_last_write(&self, content: &[u8]) -> Option<u64> {
-        let sequence = self.sequence?;
-        // An append after the next would have overwritten that trailer, and a replacement these entries.
-        let next_trailer = self.find_trailer(content, sequence + 2);
-        next_trailer.map(|trailer| trailer.sequence).or(self.is_terminated.then_some(sequence))
+    /// Returns whether the file is terminated after the commit `sequence`.
+    fn ends_with_commit(&self, content: &[u8], sequence: u64) -> bool {
+        // A later append would have overwritten the trailer, and a later replacement the first two blocks.
+        let first_frame = [0, BLOCK_SIZE].into_iter().find_map(|offset| Frame::decode(content, offset));
+        first_frame.is_some_and(|frame| frame.sequence <= sequence)
+            && self.find_trailer(content, sequence).is_some()
     }
 }
 
@@ -81,7 +81,8 @@ pub(super) fn recover_records(contents: &[Vec<u8>; 2]) -> Result<Option<Recovery
         return Err(Location { file_index: older_index, offset: 0 });
     }
     let mut records = std::mem::take(&mut scans[newer_index].records);
-    if let Some(trailer) = scans[older_index].find_trailer(&contents[older_index], sequence + 1) {
+    for index in [older_index, newer_index] {
+        let Some(trailer) = scans[index].find_trailer(&contents[index], sequence + 1) else { break };
         if trailer.kind == FrameKind::ReplacementTrailer {
             records.clear();
         }
@@ -94,7 +95,10 @@ pub(super) fn recover_records(contents: &[Vec<u8>; 2]) -> Result<Option<Recovery
         .into_iter()
         .find(|index| !scans[*index].is_terminated || !is_recent(scans[*index].sequence))
         .map(|file_index| Location { file_index, offset: scans[file_index].end_offset });
-    let is_bounded = (0..2).any(|index| is_recent(scans[index].find_last_write(&contents[index])));
+    let is_bounded = [sequence.saturating_sub(1), sequence].into_iter().any(|last| {
+        let index = get_file_index(last);
+        scans[index].ends_with_commit(&contents[index], last)
+    });
     match damage {
         Some(location) if !is_bounded => Err(location),
         _ => Ok(Some(Recovery { records, sequence, damage })),

@@ -274,17 +274,34 @@ fn commits_with_one_write_and_one_sync() {
     }
 }
 
-#[test]
-fn restores_a_damaged_commit_after_a_power_loss_during_the_next() {
+/// Cuts the power during a commit, damages the block of the other file that `select_block` returns for its number of
+/// entries, and opens the journal.
+fn open_after_power_loss_and_damage(select_block: impl Fn(usize) -> usize) {
     for damage in Damage::ALL {
         let disk = SimulatedDisk::new(0);
         let mut journal = create_journal_on(&disk.get_disk(), Path::new("/"), &COMMITS);
+        (0..6).for_each(|_| journal.commit_records(Vec::new(), false).unwrap());
+        journal.commit_records(vec![b"last".to_vec()], false).unwrap();
         let (path, end_offset) = locate_entries(&journal, 0);
+        assert_eq!(end_offset, 5 * BLOCK_SIZE);
         let (_, points) = disk.record_crash_points(|| journal.commit_records(vec![b"next".to_vec()], false));
         let disk = points[0].restart_disk(Crash::DestroyUnsynced, 0);
-        disk.damage_block(path, (end_offset / BLOCK_SIZE - 1) as u64, damage);
-        assert_eq!(Journal::open(&disk.get_disk(), Path::new("/")).unwrap().1, RECORDS);
+        disk.damage_block(path, select_block(end_offset / BLOCK_SIZE) as u64, damage);
+        let records = Journal::open(&disk.get_disk(), Path::new("/")).expect("the journal opens").1;
+        assert_eq!(records, [&RECORDS[..], &[b"last"]].concat());
     }
+}
+
+#[test]
+fn restores_any_damaged_entry_after_a_power_loss_during_the_next_commit() {
+    (1..=5).for_each(|age| open_after_power_loss_and_damage(|entry_count| entry_count - age));
+}
+
+/// The same bytes are left if two further commits were acknowledged, and damage then took both copies of each.
+#[test]
+#[should_panic(expected = "the journal opens")]
+fn restores_a_damaged_trailer_after_a_power_loss_during_the_next_commit() {
+    open_after_power_loss_and_damage(|entry_count| entry_count);
 }
 
 #[test]
