@@ -16,7 +16,7 @@ pub const LOOPBACK_NETWORKS: [IpNet; 2] = [
 ];
 
 /// The loopback networks, and the private ones of RFC 1918 and RFC 4193.
-const PRIVATE_NETWORKS: [IpNet; 6] = [
+pub const PRIVATE_NETWORKS: [IpNet; 6] = [
     LOOPBACK_NETWORKS[0],
     LOOPBACK_NETWORKS[1],
     IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(10, 0, 0, 0)), 8),
@@ -40,6 +40,8 @@ pub struct ServerConfig {
     pub max_connections_per_address: usize,
     /// The sustained request rate of one address. It may burst to one second's worth.
     pub requests_per_second_per_address: NonZeroU32,
+    /// If set, a connection from any other network is closed without an answer.
+    pub allowed_networks: Option<Vec<IpNet>>,
     /// Networks without per-address limits, such as that of a reverse proxy with its own limits.
     pub exempt_networks: Vec<IpNet>,
     /// Networks that may read the health of each member, unless a proxy forwards their request.
@@ -66,7 +68,8 @@ impl ServerConfig {
         Self {
             niceness_increment: 5,
             max_connections: 1024,
-            operator_networks: PRIVATE_NETWORKS.to_vec(),
+            // A balancer or a container runtime forwards the public from a private address.
+            operator_networks: LOOPBACK_NETWORKS.to_vec(),
             range_cache_bytes: 0,
             ..Self::for_relay(NonZeroUsize::MIN)
         }
@@ -81,6 +84,7 @@ impl ServerConfig {
             max_connections: 19_000,
             max_connections_per_address: 256,
             requests_per_second_per_address: const { NonZeroU32::new(500).unwrap() },
+            allowed_networks: None,
             exempt_networks: LOOPBACK_NETWORKS.to_vec(),
             // Behind a proxy or balancer, the public has a private or loopback address.
             operator_networks: Vec::new(),

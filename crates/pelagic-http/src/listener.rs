@@ -46,6 +46,12 @@ pub(crate) async fn accept_connections(
         };
         // The socket moves to another runtime's reactor.
         let (Ok(socket), address) = (socket.into_std(), address.ip()) else { continue };
+        let allowed_networks = state.config.allowed_networks.as_ref();
+        if allowed_networks
+            .is_some_and(|networks| !networks.iter().any(|network| network.contains(&address.to_canonical())))
+        {
+            continue;
+        }
         let admission = (threads.select_runtime().await.ok_or_else(ApiError::disk_stalled))
             .and_then(|runtime| Ok((runtime, state.limiter.admit_connection(address)?)));
         // A refusal could be sent only after the handshake, so the socket is closed without one.

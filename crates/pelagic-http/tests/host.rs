@@ -92,6 +92,19 @@ fn shows_health_of_members_only_to_an_operator() {
     fetch_url(format!("http://{}/v1/members", relay.get_local_address())).assert_error(403, "operators_only");
 }
 
+/// A TCP proxy on the node's own host connects from loopback, and adds no header.
+#[test]
+#[should_panic(expected = "the health of the members is public")]
+fn shows_health_of_members_to_no_client_of_a_local_tcp_proxy() {
+    let (_node, url) = start_server(FailingHost);
+    let proxy_url = SlowLink::new(u32::MAX).start_proxy(&url);
+    assert_eq!(
+        fetch_url(format!("{proxy_url}/v1/members")).status,
+        403,
+        "the health of the members is public"
+    );
+}
+
 #[test]
 fn host_decides_health_readiness_and_documents() {
     let (server, url) = start_server(FailingHost);

@@ -41,6 +41,15 @@ fn check_connection_limit(origin: &Origin, status: u16, monitor_status: u16) {
 }
 
 #[test]
+fn answers_only_the_allowed_networks() {
+    for (network, is_answered) in [("127.0.0.0/8", true), ("10.0.0.0/8", false)] {
+        let origin = start_origin(|config| config.allowed_networks = Some(vec![network.parse().unwrap()]));
+        let response = exchange_bytes(&origin, b"GET /healthz HTTP/1.0\r\n\r\n");
+        assert_eq!(!response.is_empty(), is_answered, "{network}");
+    }
+}
+
+#[test]
 fn refuses_connections_over_the_total_limit() {
     check_connection_limit(&start_origin(|config| config.max_connections = 2), 503, 200);
 }

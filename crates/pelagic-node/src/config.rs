@@ -9,6 +9,7 @@ use std::time::Duration;
 use pelagic_archive::Source;
 use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE};
 use pelagic_client::{Endpoint, redact_url};
+use pelagic_http::{PRIVATE_NETWORKS, ServerConfig};
 use pelagic_progress::{MAX_CLIENT_URL_LENGTH, is_valid_client_url};
 use pelagic_protocol::{Config, PeerId, WIRE_VERSION, is_valid_address};
 use serde::{Deserialize, Serialize};
@@ -47,7 +48,8 @@ pub struct NodeConfig {
     /// The URL at which relays that discover validators reach the client API. By default it is `client_listen`, if that
     /// has the same specific IP address as `peer_listen`. An empty one invites no relay.
     pub client_url: Option<String>,
-    /// The networks that may read each member's health. By default they are the loopback and private ones.
+    /// The networks that may read each member's health. By default they are the loopback ones, unless `client_url` names a
+    /// proxy for a loopback `client_listen`.
     pub operator_networks: Option<Vec<pelagic_http::IpNet>>,
     /// The address of the chain API.
     pub chain_listen: SocketAddr,
@@ -235,6 +237,18 @@ impl NodeConfig {
         let url = self.client_url.as_ref().map(|url| url.trim().trim_end_matches('/').to_owned());
         url.or(is_beside_peers.then(|| format!("http://{}", self.client_listen)))
             .filter(|url| !url.is_empty())
+    }
+
+    /// Returns who may use `client_listen`. A hidden validator answers no scan from a public address.
+    pub(crate) fn build_server_config(&self) -> ServerConfig {
+        let defaults = ServerConfig::for_node();
+        let has_local_proxy = self.client_listen.ip().is_loopback()
+            && self.client_url.as_ref().is_some_and(|url| !url.trim().is_empty());
+        let default_operators = if has_local_proxy { Vec::new() } else { defaults.operator_networks };
+        let operator_networks = self.operator_networks.clone().unwrap_or(default_operators);
+        let allowed_networks =
+            (!self.sentries.is_empty()).then(|| [&PRIVATE_NETWORKS[..], &operator_networks].concat());
+        ServerConfig { operator_networks, allowed_networks, ..defaults }
     }
 
     /// Returns `relays` as endpoints.

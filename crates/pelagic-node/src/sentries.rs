@@ -93,6 +93,16 @@ mod tests {
     }
 
     #[test]
+    fn client_listener_admits_no_public_address_with_sentries_and_no_operator_behind_a_proxy() {
+        let build_config = |text| validate_text(text).unwrap().build_server_config();
+        let hidden = build_config("sentries = ['10.0.0.1:7403']\nclient_listen = '0.0.0.0:7401'");
+        assert_eq!(hidden.allowed_networks.unwrap()[..6], pelagic_http::PRIVATE_NETWORKS);
+        assert_eq!(build_config("").allowed_networks, None);
+        assert_eq!(build_config("").operator_networks, pelagic_http::LOOPBACK_NETWORKS);
+        assert_eq!(build_config("client_url = 'https://validator.example.org'").operator_networks, []);
+    }
+
+    #[test]
     fn refuses_settings_that_reveal_the_address() {
         let validate_hidden = |text| validate_text(&format!("sentries = ['10.0.0.1:7403']\n{text}"));
         for (text, expected) in [

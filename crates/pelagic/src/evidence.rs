@@ -7,15 +7,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pelagic_devnet::files::encode_json;
-use pelagic_node::files::{read_anchor_file, restore_genesis_file};
+use pelagic_node::files::{read_anchor_file, read_genesis_file, restore_genesis_file};
 use pelagic_node::{NodeConfig, StoppedNode, describe_evidence};
-use pelagic_protocol::{EvidenceId, read_evidence, verify_evidence};
+use pelagic_protocol::{EvidenceId, read_evidence, verify_evidence_with_genesis};
 use serde_json::{Value, json};
 
 use crate::client::ServerArguments;
 use crate::exit::UsageContext;
 
-/// A proof about 1,000 members takes under 2 MiB.
+/// A proof about 1,000 members takes under 3 MiB.
 const MAX_PROOF_FILE_SIZE: u64 = 4 << 20;
 
 #[derive(Args)]
@@ -35,6 +35,9 @@ pub struct VerifyEvidenceArguments {
     /// The trust anchor
     #[arg(long, value_name = "FILE")]
     anchor: PathBuf,
+    /// That chain's genesis file, which a proof without a chain_binding needs
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
     /// A proof from `pelagic evidence ID`, or - for standard input
     proof: PathBuf,
 }
@@ -74,6 +77,7 @@ fn read_proof_file(path: &Path) -> std::io::Result<String> {
 
 pub fn run_verify_evidence(arguments: &VerifyEvidenceArguments) -> Result<()> {
     let anchor = read_anchor_file(&arguments.anchor).mark_usage_error()?;
+    let genesis = arguments.genesis.as_deref().map(read_genesis_file).transpose().mark_usage_error()?;
     let text = read_proof_file(&arguments.proof)
         .with_context(|| format!("cannot read {}", arguments.proof.display()))
         .mark_usage_error()?;
@@ -82,6 +86,7 @@ pub fn run_verify_evidence(arguments: &VerifyEvidenceArguments) -> Result<()> {
         "invalid evidence: the input is larger than {MAX_PROOF_FILE_SIZE} bytes"
     );
     let document = serde_json::from_str(text.trim_start_matches('\u{feff}')).context("invalid evidence")?;
-    let finding = verify_evidence(&anchor, &document).context("invalid evidence")?;
+    let finding =
+        verify_evidence_with_genesis(&anchor, genesis.as_ref(), &document).context("invalid evidence")?;
     Ok(stdout().write_all(&encode_json(&finding))?)
 }

@@ -3,7 +3,9 @@
 use pelagic_crypto::bls::sign_message;
 use pelagic_protocol::types::identifiers::{Height, InstanceId, View};
 use pelagic_protocol::types::statement::{Statement, Value, Vote};
-use pelagic_protocol::{Bytes, EvidenceDocument, EvidenceId, verify_evidence};
+use pelagic_protocol::{
+    Bytes, EvidenceDocument, EvidenceError, EvidenceId, Finding, verify_evidence_with_genesis,
+};
 
 use crate::Seed;
 use crate::ceremony::encode_false_accusation;
@@ -12,11 +14,14 @@ use crate::properties::decode_bounded;
 
 /// No proof shows anything but the one offense that was committed.
 pub fn check_evidence(input: &[u8]) {
-    let (anchor, document) =
-        (TRACE.anchor.as_ref().unwrap(), EvidenceDocument { version: 1, proof: input.into() });
-    if let Ok(finding) = decode_bounded(input, |_| verify_evidence(anchor, &document)) {
+    if let Ok(finding) = decode_bounded(input, |_| verify_proof(input)) {
         assert_eq!(finding.id, EvidenceId::DoubleVote { epoch: 0, index: FAULTY_MEMBER });
     }
+}
+
+fn verify_proof(proof: &[u8]) -> Result<Finding, EvidenceError> {
+    let document = EvidenceDocument { version: 1, proof: proof.into(), chain_binding: Vec::new() };
+    verify_evidence_with_genesis(TRACE.anchor.as_ref().unwrap(), Some(&CHAIN.genesis), &document)
 }
 
 fn sign_vote(hash_byte: u8) -> (Vote, [u8; 96]) {
@@ -37,10 +42,10 @@ pub fn generate_seeds() -> Vec<Seed> {
     let prefix = borsh::to_vec(&(1u8, certificates[0], &file.members, parameters)).unwrap();
     let double_vote =
         borsh::to_vec(&(0u8, FAULTY_MEMBER, sign_vote(1), 0u8, sign_vote(2), [0u8; 2])).unwrap();
-    let document = EvidenceDocument { version: 1, proof: [&prefix[..], &double_vote].concat() };
-    verify_evidence(TRACE.anchor.as_ref().unwrap(), &document).expect("the tuples match the proof's layout");
+    let proof = [&prefix[..], &double_vote].concat();
+    verify_proof(&proof).expect("the tuples match the proof's layout");
     let false_conflict = borsh::to_vec(&(0u8, certificates[0], certificates[1])).unwrap();
-    [document.proof, false_conflict, [prefix, encode_false_accusation()].concat()]
+    [proof, false_conflict, [prefix, encode_false_accusation()].concat()]
         .map(|proof| ("evidence", proof))
         .into()
 }

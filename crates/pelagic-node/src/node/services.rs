@@ -194,9 +194,7 @@ impl<'a> Services<'a> {
             credentials: self.credentials.clone(),
             read_lock: Default::default(),
         };
-        let defaults = ServerConfig::for_node();
-        let operator_networks = self.config.operator_networks.clone().unwrap_or(defaults.operator_networks);
-        let server_config = ServerConfig { max_connections, operator_networks, ..defaults };
+        let server_config = ServerConfig { max_connections, ..self.config.build_server_config() };
         let server = Arc::new(Server::start(listener, server_config, Arc::new(host))?);
         if let Some(history) = local.directory.get_history() {
             server.attach_history(history.clone());

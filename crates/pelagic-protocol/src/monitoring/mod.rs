@@ -2,6 +2,7 @@
 
 mod activity;
 mod attendance;
+mod chain_binding;
 mod chain_feed;
 mod offenses;
 mod proof;
@@ -11,5 +12,8 @@ pub(crate) use activity::{Activity, list_vote_witnesses};
 pub(crate) use attendance::Attendance;
 pub(crate) use chain_feed::ChainFeed;
 pub(crate) use offenses::{EvidenceStored, Offenses};
-pub use proof::{EvidenceDocument, EvidenceError, Finding, list_evidence, read_evidence, verify_evidence};
+pub use proof::{
+    EvidenceDocument, EvidenceError, Finding, list_evidence, read_evidence, verify_evidence,
+    verify_evidence_with_genesis,
+};
 pub(crate) use reports::Reports;

@@ -44,6 +44,12 @@ fn dishonest_member_is_proved_offline() {
         let finding = run_for_json(workspace, "verify-evidence --anchor devnet/anchor.json proof.json");
         assert_eq!((&finding["kind"], &finding["member"]), (&kind.into(), &expected_member));
 
+        let unbound = serde_json::json!({"version": 1, "proof": document["proof"]});
+        workspace.write_file("unbound.json", unbound.to_string());
+        let arguments = "verify-evidence --anchor devnet/anchor.json unbound.json";
+        workspace.expect_failure(arguments, 1, "no chain_binding");
+        assert_eq!(run_for_json(workspace, &format!("{arguments} --genesis devnet/genesis.json")), finding);
+
         workspace.write_file("other.json", TestChain::new(1, 4).anchor.to_json());
         workspace.expect_failure(
             "verify-evidence --anchor other.json proof.json",
