@@ -1,11 +1,11 @@
-//! Passes the settings in effect to the next binary, which would otherwise exit on a file that a reload has refused.
+//! Passes the settings in effect to the next binary, which would otherwise start from a file that no reload has accepted.
 
 use std::path::Path;
 
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::NodeConfig;
 use crate::files::FileError;
+use crate::{NodeConfig, check_host};
 
 /// The environment variable that holds an [`AcceptedConfig`].
 const VARIABLE: &str = "PELAGIC_ACCEPTED_CONFIG";
@@ -30,15 +30,22 @@ impl AcceptedConfig {
         Some((VARIABLE, self.0.as_ref()?))
     }
 
-    /// Loads the file at `path`, or else the settings of the binary that this process has replaced. The caller must
+    /// Returns the settings of the binary that this process has replaced, whatever the file at `path` now holds. It loads
+    /// that file if there are none, or if they fail a check of the host, which only the file had to pass. The caller must
     /// have called [`crate::block_node_signals`].
     pub fn load_config(path: &Path) -> Result<NodeConfig, FileError> {
-        NodeConfig::load(path).or_else(|error| {
-            let accepted = std::env::var(VARIABLE).ok().and_then(|text| toml::from_str(&text).ok());
-            let config = NodeConfig { source_file: Some(path.to_owned()), ..accepted.ok_or(error)? };
-            // The node refuses this reload, and reports the cause.
-            kill_process(getpid(), Signal::HUP).expect("a process may signal itself");
-            Ok(config)
-        })
+        let loaded = NodeConfig::load(path);
+        let accepted = std::env::var(VARIABLE).ok().and_then(|text| toml::from_str(&text).ok());
+        let accepted = accepted.map(|accepted| NodeConfig { source_file: Some(path.to_owned()), ..accepted });
+        match accepted
+            .filter(|accepted| loaded.as_ref().ok() != Some(accepted) && check_host(accepted).is_ok())
+        {
+            Some(accepted) => {
+                // The reload reports why the file is refused, or that its changes apply at the next start.
+                kill_process(getpid(), Signal::HUP).expect("a process may signal itself");
+                Ok(accepted)
+            }
+            None => loaded,
+        }
     }
 }

@@ -50,7 +50,9 @@ pub struct RelayArguments {
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     thread::Builder::new().name("stop-timeout".into()).spawn(exit_after_stop_timeout)?;
-    let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
+    // A check inherits the environment of the node that runs it, and is about the file.
+    let load_config = if arguments.check_host { NodeConfig::load } else { AcceptedConfig::load_config };
+    let mut config = load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     config.finishes_genesis = arguments.finish_genesis;
     if arguments.check_host {

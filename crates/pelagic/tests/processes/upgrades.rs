@@ -114,6 +114,21 @@ fn next_binary_runs_with_the_settings_before_a_refused_reload() {
 }
 
 #[test]
+fn next_binary_takes_no_setting_from_a_refused_or_unread_file() {
+    let mut network = start_network(0..4, 1, "");
+    for node in &network.nodes[..2] {
+        node.edit_config(|config| config.data_directory = "other".into());
+    }
+    network.nodes[0].edit_config(|config| config.upgrade_binary = Some("missing".into()));
+    reload_config(&network, 0);
+    wait_for_problem(&network, 0, "config_refused", "`upgrade_binary`");
+    network.submit_block(&derive_main_block(1));
+    wait_for_switch(&mut network);
+    assert!((0..2).all(|index| !network.locate_file(index, "other").exists()));
+    network.finalize_height(2);
+}
+
+#[test]
 fn signals_keep_their_effect_during_the_switch() {
     let mut network = start_network(0..4, 1, r#"[ "$2" = --config ] && kill -HUP $$"#);
     network.submit_block(&derive_main_block(1));
