@@ -5,7 +5,25 @@ use std::net::{IpAddr, SocketAddr};
 use pelagic_client::redact_url;
 use pelagic_sentry::MAX_SENTRY_COUNT;
 
-use crate::NodeConfig;
+use crate::files::{path_exists, replace_file};
+use crate::{NodeConfig, NodeError};
+
+/// In the data directory of a validator that has started with `sentries`.
+const HIDDEN_FILE: &str = "hidden";
+
+/// Refuses a start without `sentries` after one with them, as with a recreated `node.toml`. It would dial every peer.
+pub(crate) fn keep_address_hidden(config: &NodeConfig) -> Result<(), NodeError> {
+    let path = config.data_directory.join(HIDDEN_FILE);
+    match (path_exists(&path)?, config.sentries.is_empty()) {
+        (false, false) => Ok(replace_file(&path, &[])?),
+        (true, true) => Err(NodeError::Config(format!(
+            "`sentries` is empty, but this validator has run with sentries; set it again, or delete {} to reveal this host's \
+             address to every peer",
+            path.display()
+        ))),
+        _ => Ok(()),
+    }
+}
 
 impl NodeConfig {
     /// Returns `sentries` as socket addresses.

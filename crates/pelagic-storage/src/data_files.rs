@@ -39,7 +39,7 @@ static FILE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         (secrets/)? (\.nobackup | CACHEDIR\.TAG)
         | (history/)? anchor\.json
         | (fence | format | format-copy | origin-v1 | transfer-v1 | upgrade-v1) \.json
-        | journal-(\d | copy-\d | end)
+        | hidden | journal-(\d | copy-\d | end)
         | (blobs | history | rosters | secrets) /link-v1\.json
         | blobs/ (epochs\.d/\w+/)? (
             attendance | genesis-seal | own-completion

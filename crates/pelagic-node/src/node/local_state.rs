@@ -17,6 +17,7 @@ use crate::files::{
 };
 use crate::identity_file::read_identity_file;
 use crate::protection::{protect_secrets, refuse_unerasable_storage, refuse_volatile_storage};
+use crate::sentries::keep_address_hidden;
 use crate::{NodeConfig, NodeError};
 
 /// What a validator's configuration refers to on its host.
@@ -48,6 +49,7 @@ impl LocalState {
         let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
         refuse_unerasable_storage(config)?;
         protect_secrets(config)?;
+        keep_address_hidden(config)?;
         let directory_id = read_directory_id(&config.data_directory)?;
         Ok(Self { keys, token, genesis, owner, file_limit, directory, directory_id })
     }

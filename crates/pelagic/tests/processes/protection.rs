@@ -122,6 +122,22 @@ fn backups_can_skip_the_target_of_linked_secrets() {
 }
 
 #[test]
+fn hidden_validator_does_not_start_with_a_recreated_configuration() {
+    let network = Network::create(CURRENT_BINARY, 4, None);
+    let node = &network.nodes[0];
+    // Nothing listens at this port of the test.
+    let sentry_address = network.nodes[4].load_config().chain_listen.to_string();
+    node.edit_config(|config| config.sentries = vec![sentry_address]);
+    node.restart().wait_for_output("the validator started");
+    node.edit_config(|config| config.sentries.clear());
+    let mut process = node.restart();
+    process.wait_for_output("has run with sentries");
+    assert!(!process.wait_for_exit().success());
+    fs::remove_file(node.data_directory.join("hidden")).unwrap();
+    node.restart().wait_for_output("the validator started");
+}
+
+#[test]
 fn validator_refuses_a_data_directory_on_tmpfs_unless_it_is_allowed() {
     let tmpfs_directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut network = Network::create(CURRENT_BINARY, 4, None);
