@@ -26,7 +26,7 @@ use rustix::fs::{Access, access};
 use zeroize::Zeroizing;
 
 pub(crate) use self::overwriting::{
-    complete_legacy_erasure, erase_file, erase_temporary_file, recover_temporary_file,
+    complete_legacy_erasure, erase_file, erase_temporary_file, recover_temporary_file, replace_secret_file,
 };
 use self::secret_files::SecretFiles;
 pub(crate) use self::secret_files::WRAPPED_SUFFIX;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 
 use pelagic_crypto::sha256::Sha256;
 use pelagic_types::bytes::{Bytes, Hash};
@@ -15,13 +15,17 @@ use zeroize::Zeroizing;
 use crate::data_files::list_data_files;
 use crate::erasure_record::ErasureRecord;
 use crate::files::{
-    BLOCK_SIZE, Disk, FileError, IoContext, allow_missing, encode_json, read_json_file, update_origin,
+    BLOCK_SIZE, Disk, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, encode_json, read_json_file,
+    update_origin,
 };
 use crate::format::Format;
+use crate::secrets::replace_secret_file;
 use crate::{BlobDirectory, HISTORY_DIRECTORY, Owner, RecordLocation, StorageError};
 
 /// The last entry of a stream, without which a truncated one would look complete.
 const TRANSFER_FILE: &str = "transfer-v1.json";
+/// Far above the size of each file in `secrets/`. A longer one fails the verification.
+const MAX_SECRET_SIZE: u64 = 1 << 20;
 const READ_SIZE: usize = 256 * BLOCK_SIZE;
 
 /// The content of [`TRANSFER_FILE`]. Version 0.4.0 writes only `transfer_id`.
@@ -40,13 +44,21 @@ impl TransferRecord {
     fn compute_digest(&self, directory: &Path) -> Result<Hash, FileError> {
         let mut hasher = Sha256::new().chain(encode_json(&(self.transfer_id, &self.erased_secrets)));
         let mut buffer = Zeroizing::new(vec![0; READ_SIZE]);
-        for path in list_data_files(directory)?.into_iter().filter(|path| !path.ends_with(TRANSFER_FILE)) {
+        for path in list_sent_files(directory)? {
             let name = path.strip_prefix(directory).expect("each file is below directory");
             let digest = compute_file_digest(&path, &mut buffer)?;
             hasher = hasher.chain(name.as_os_str().as_encoded_bytes()).chain([0]).chain(digest);
         }
         Ok(Bytes(hasher.finalize()))
     }
+}
+
+/// Omits the temporary files, which a start would delete.
+fn list_sent_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let mut paths = list_data_files(directory)?;
+    paths
+        .retain(|path| !path.ends_with(TRANSFER_FILE) && !path.to_string_lossy().ends_with(TEMPORARY_SUFFIX));
+    Ok(paths)
 }
 
 /// Hashes the size of a file and its blocks that are not all zeros, since two file systems may differ in its holes.
@@ -123,7 +135,7 @@ pub fn write_archive(
 ) -> Result<(), StorageError> {
     let mut erasures = ErasureRecord::read_from(&Disk::REAL, read_owner(directory)?, locations)?;
     let mut builder = Builder::new(output);
-    for path in list_data_files(directory)?.into_iter().filter(|path| !path.ends_with(TRANSFER_FILE)) {
+    for path in list_sent_files(directory)? {
         let name = path.strip_prefix(directory).expect("each file is below directory");
         builder.append_path_with_name(&path, name).add_context("send", &path)?;
     }
@@ -171,8 +183,15 @@ fn unpack_files(input: impl Read, directory: &Path) -> Result<(), FileError> {
         }
         let path = directory.join(&name);
         Disk::REAL.create_directory(path.parent().expect("it is below directory"))?;
-        entry.unpack(&path).and_then(|_| File::open(&path)?.sync_all()).add_context("receive", &path)?;
-        Disk::REAL.sync_parent_directory(&path)?;
+        if name.starts_with("secrets") {
+            // Any other write could leave it in a free block after a power loss.
+            let mut content = Zeroizing::new(vec![0; entry.size().min(MAX_SECRET_SIZE) as usize]);
+            entry.read_exact(&mut content).add_context("receive", &path)?;
+            replace_secret_file(&Disk::REAL, &path, &content)?;
+        } else {
+            entry.unpack(&path).and_then(|_| File::open(&path)?.sync_all()).add_context("receive", &path)?;
+            Disk::REAL.sync_parent_directory(&path)?;
+        }
         if name == Path::new(TRANSFER_FILE) {
             return Ok(());
         }

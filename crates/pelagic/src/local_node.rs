@@ -99,6 +99,10 @@ pub fn stop_validator(config: &NodeConfig, previous: Option<Fence>, fence: Fence
         }
         sleep(LOCK_POLL_INTERVAL);
     }
+    // A release that knows no fence keeps running, and its successor must be able to start.
+    if previous.is_none() {
+        Fence::remove_from(path)?;
+    }
     bail!(
         "data_directory {} is still in use after {STOP_TIMEOUT:?}; stop that process, and run this command again",
         path.display()

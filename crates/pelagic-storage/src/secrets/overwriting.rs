@@ -17,7 +17,7 @@ use crate::files::{
 const REPLACED_SUFFIX: &str = ".replaced.tmp";
 
 /// Atomically and durably creates or replaces `path` with mode 0600, and overwrites the content that it replaces.
-pub(super) fn replace_secret_file(disk: &Disk, path: &Path, content: &[u8]) -> Result<(), FileError> {
+pub(crate) fn replace_secret_file(disk: &Disk, path: &Path, content: &[u8]) -> Result<(), FileError> {
     let [new_path, replaced_path] =
         [TEMPORARY_SUFFIX, REPLACED_SUFFIX].map(|suffix| append_suffix(path, suffix));
     let options = OpenOptions { creation: Creation::Truncate, mode: 0o600, ..OpenOptions::WRITE };

@@ -11,6 +11,7 @@ use pelagic_storage::{DataDirectory, Wrapping};
 
 use crate::handoff::{collect_secrets, find_secrets};
 use crate::protection::copy_directory;
+use crate::support::faults::compile_fault;
 use crate::support::network::{
     CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
 };
@@ -208,6 +209,37 @@ fn move_ignores_a_leftover_probe_and_leaves_a_format_that_stops_earlier_releases
     assert!(transfer::read_owner(&network.nodes[0].data_directory).is_ok());
     let output = run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "false");
     assert!(String::from_utf8_lossy(&output.stderr).contains("has contacted no host"), "{output:?}");
+}
+
+/// `pelagic-storage` tests that a power loss leaves no block of a secret that is written through such a temporary file.
+#[test]
+fn receiver_writes_the_share_as_a_node_does() {
+    let network = Network::start(4);
+    prepare_new_host(&network);
+    let [library, log_path] = compile_fault(&network.workspace, "SYNC_LOG");
+    let channel = format!("export LD_PRELOAD={library:?} FAULT_TRIGGER_PATH={log_path:?}; receive");
+    assert!(run_migrate(&network, OLD_CONFIG, NEW_CONFIG, &channel).status.success());
+    let synced_paths = fs::read_to_string(log_path).unwrap();
+    assert!(
+        synced_paths.lines().any(|path| path.contains("/share-") && path.ends_with(".tmp")),
+        "{synced_paths}"
+    );
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn process_that_ignores_the_fence_keeps_an_unfenced_directory() {
+    let network = Network::create(CURRENT_BINARY, 4, None);
+    let directory = &network.nodes[0].data_directory;
+    fs::create_dir_all(directory.join("secrets")).unwrap();
+    let lock = fs::File::open(directory).unwrap();
+    lock.lock().unwrap();
+    network.workspace.expect_failure(
+        &format!("decommission --force --config {OLD_CONFIG}"),
+        1,
+        "still in use",
+    );
+    assert!(!directory.join("fence.json").exists());
 }
 
 /// After a connection is lost without a reset, its receiver keeps the lock of an incomplete copy.
