@@ -2,6 +2,15 @@
 
 **Found by** a model testing membership, on processes. The pause was a known cost of [counting voters](../design/counting-voters.md).
 
+## Stopped members
+
+- **Symptom.** 15 of 48 members exited on SIGTERM, and the margins counted them for up to 9 s. The maintenance runbook gates each stop on that number.
+- **Cause.** T14 closes idle streams, so an exit closed no connection.
+- **Fix.** A stopping validator sends all peers an inventory that no margin counts. It does not withdraw `is_ready`, which R7 would take for a lost share.
+- **Remainder.** A process that is killed says nothing, and an idle session has no kernel state that could. It is found by the probes, like a silent host, and so is a lost datagram.
+  The runbook's table now has a row for that. Peers with an open stream could report the exit, but 32 of them would each tell all others.
+- **Test.** `margin_drops_a_stopping_member_after_one_message`.
+
 ## A recovering joiner
 
 - **Symptom.** A joiner that reached two of four members counted. After the one stop that the margin allowed, the epoch carried over.

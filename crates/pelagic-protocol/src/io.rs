@@ -66,7 +66,7 @@ pub enum Input {
     /// Every [`JournalWrite`] up to this sequence number is durable.
     Persisted(u64),
     /// The process stops once the next journal writes are durable. Without this input, the next one abstains from the first
-    /// views of a few heights (S17).
+    /// views of a few heights (S17), and the peers count it until their probes fail.
     Stopping,
     /// The result of [`Job::run`].
     JobCompleted(JobOutput),

@@ -234,7 +234,10 @@ impl Signer {
     /// Makes the inventory claim the readiness that follows from `facts` (S15), and returns all that this validator lacks.
     pub fn update_readiness(&mut self, facts: &ReadinessFacts) -> Vec<UnreadyReason> {
         let reasons = facts.list_unready_reasons();
-        (self.is_ready, self.feed) = (claims_readiness(&reasons), facts.feed);
+        self.is_ready = claims_readiness(&reasons);
+        if self.feed != FeedState::Closed {
+            self.feed = facts.feed;
+        }
         self.reservations.observe_settlement(facts.phase);
         reasons
     }
@@ -279,6 +282,11 @@ impl Signer {
     /// further one.
     pub fn release_reservations(&mut self, is_stopping: bool) {
         self.reservations.release_heights(&mut self.wal, is_stopping);
+    }
+
+    /// Makes the inventory claim for good that this process gets no blocks, so that no margin counts it.
+    pub fn close_feed(&mut self) {
+        self.feed = FeedState::Closed;
     }
 
     /// See `DurableCertificates::sync_complete_history`.

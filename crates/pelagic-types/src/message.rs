@@ -335,6 +335,8 @@ pub enum FeedState {
     Paused,
     /// Late, or not at all.
     Faulty,
+    /// The validator is stopping, and accepts no further block.
+    Closed,
 }
 
 /// Public data that any holder serves. Each variant describes the payload of its response.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::message::Message;
-use pelagic_protocol::{Block, Bytes, FeedFault, State};
+use pelagic_protocol::{Block, Bytes, FeedFault, Input, State};
 use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{TIMEOUT, is_ready, replace_member, start_joiner, stop_chain_at};
@@ -53,6 +53,20 @@ fn margin_drops_a_running_member_whose_chain_node_stops_or_is_late() {
     assert!(matches!(get_feed_fault(&simulation, 5), Some(FeedFault::Idle { .. })));
     assert!(matches!(get_feed_fault(&simulation, 6), Some(FeedFault::Late { .. })));
     assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(0); 2]);
+}
+
+/// An idle session has no stream whose end would show the exit.
+#[test]
+fn margin_drops_a_stopping_member_after_one_message() {
+    let mut simulation = create_simulation();
+    simulation.deliver_input(6, Input::Stopping);
+    for _ in 0..2 {
+        simulation.advance_time(Duration::from_secs(1));
+        assert_eq!(get_margin(&simulation, 0), Some(1));
+    }
+    simulation.crash_node(6);
+    simulation.start_node(6);
+    assert!(simulation.run_until(TIMEOUT, |simulation| get_margin(simulation, 0) == Some(2)));
 }
 
 #[test]
