@@ -263,7 +263,8 @@ export class PelagicClient {
 
   /**
    * Yields the latest certificate, and then each newer one, but downloads at most one per
-   * `minIntervalMs`. It skips heights, and never goes backward. It retries and throws like `watch`.
+   * `minIntervalMs`. It skips heights, and never goes below an earlier result or the stored mark.
+   * It retries and throws like `watch`.
    */
   async *watchLatest({
     minIntervalMs: givenIntervalMs = 0,
@@ -276,9 +277,8 @@ export class PelagicClient {
     let latest = await this.#waitForLatest(state);
     const request = { from: latest.height + 1n, minIntervalMs };
     const stream = new MergedStream(this.anchor, this.#endpoints, request, latest);
-    // Other calls of this client may have returned a higher certificate than the stream has.
-    const findNewer = (): FinalCertificate | undefined =>
-      (this.#highestStored?.height ?? -1n) > latest.height ? this.#highestStored : undefined;
+    // Other calls of this client may have verified a higher certificate than the stream has.
+    const hasNewer = (): boolean => this.#getVerifiedHeight() > latest.height;
     const closeStream = (): void => stream.close();
     signal?.addEventListener("abort", closeStream);
     try {
@@ -288,14 +288,19 @@ export class PelagicClient {
         yield latest;
         if (performance.now() < resumeAtMs) await sleep(resumeAtMs - performance.now(), signal);
         state.resumedAtMs = performance.now();
-        let newer: FinalCertificate | undefined;
-        while (!newer) {
-          const timeoutMs = findNewer() ? -1 : this.#computeFreshDurationMs();
-          await this.#raiseHighWaterMark((await stream.readBatch(timeoutMs, signal)).at(-1));
+        await stream.stopBackgroundReading();
+        do {
+          const timeoutMs = hasNewer() ? -1 : this.#computeFreshDurationMs();
+          this.#recordVerified((await stream.readBatch(timeoutMs, signal)).at(-1));
           if (this.#computeFreshDurationMs() < 0) await this.#waitForLatest(state);
-          newer = findNewer();
-        }
-        latest = newer;
+        } while (!hasNewer());
+        // Another process may have raised the mark. The stream's next certificate could be below it again.
+        if ((await this.#loadHighWaterMark()) > this.#getVerifiedHeight())
+          await this.#waitForLatest(state);
+        await this.#raiseHighWaterMark(this.#highestVerified);
+        latest = this.#highestStored as FinalCertificate;
+        signal?.throwIfAborted();
+        stream.startBackgroundReading((certificate) => this.#recordVerified(certificate));
       }
     } finally {
       signal?.removeEventListener("abort", closeStream);
@@ -437,7 +442,7 @@ export class PelagicClient {
       return await this.#runQuery(call, fetchAnswer, source);
     } catch (error) {
       if (!isNotFinal(error)) throw error;
-      const isBelowMark = (this.#highestVerified?.height ?? -1n) < this.#highWaterMark;
+      const isBelowMark = this.#getVerifiedHeight() < this.#highWaterMark;
       if (isBelowMark || this.#computeFreshDurationMs() < 0) await this.#fetchLatest(call);
       if (!this.#highestVerified || !provesFinal(this.#highestVerified)) throw error;
       return this.#runQuery(call, fetchAnswer, source);
@@ -515,12 +520,22 @@ export class PelagicClient {
     return this.#highWaterMark;
   }
 
+  #getVerifiedHeight(): bigint {
+    return this.#highestVerified?.height ?? -1n;
+  }
+
+  /** Raises the mark in memory only. */
+  #recordVerified(certificate: FinalCertificate | undefined): void {
+    if (!certificate) return;
+    if (certificate.height > this.#highWaterMark) this.#highWaterMark = certificate.height;
+    if (certificate.height > this.#getVerifiedHeight()) this.#highestVerified = certificate;
+  }
+
   async #raiseHighWaterMark(certificate: FinalCertificate | undefined): Promise<void> {
     if (!certificate) return;
     const { height } = certificate;
     // Concurrent queries must reject stale answers however long the store takes.
-    if (height > this.#highWaterMark) this.#highWaterMark = height;
-    if (height > (this.#highestVerified?.height ?? -1n)) this.#highestVerified = certificate;
+    this.#recordVerified(certificate);
     if (height > this.#durableHeight) {
       const mark = this.#highWaterMark;
       await this.#store?.raiseHeight(this.anchor.fingerprint, mark);

@@ -9,7 +9,7 @@ import {
   SocketStream,
   type StreamRequest,
 } from "./socket-stream.ts";
-import { isOverload, type RequestContext, streamJson } from "./transport.ts";
+import { isOverload, isUnreachable, type RequestContext, streamJson } from "./transport.ts";
 
 /** Every new stream carries every height, so a longer backlog is read in pages. It bounds bytes, and not time. */
 const MAX_STREAM_BACKLOG = 32n;
@@ -28,6 +28,11 @@ export interface ConnectionListener {
 export class Connection {
   readonly openedAtMs = performance.now();
   isReading = false;
+  /**
+   * Whether the endpoint's last WebSocket handshake has failed. It then gets another only after it has
+   * answered a request: Chromium delays every WebSocket of a page in which many have failed.
+   */
+  hasHandshakeFailed: boolean;
   /** The endpoint's latest certificate, if that is too far ahead for a stream. */
   backlogEnd: UnverifiedCertificate | undefined;
   readonly #controller = new AbortController();
@@ -43,7 +48,9 @@ export class Connection {
     endpoint: string,
     request: StreamRequest,
     listener: ConnectionListener,
+    hasHandshakeFailed: boolean,
   ) {
+    this.hasHandshakeFailed = hasHandshakeFailed;
     this.#endpoints = endpoints;
     this.#context = endpoints.createContext(endpoint, this.#controller.signal);
     this.#request = request;
@@ -71,14 +78,20 @@ export class Connection {
     const [context, request] = [this.#context, this.#request];
     const isGapless = request.minIntervalMs === undefined;
     // A single stream carries each height once, however long the backlog is.
-    if (isGapless && this.#endpoints.urls.length > 1)
-      await Promise.race([this.#fetchLatest(), sleep(MAX_OPEN_DELAY_MS, context.signal)]);
+    const checksBacklog = isGapless && this.#endpoints.urls.length > 1;
+    if (checksBacklog || this.hasHandshakeFailed)
+      await Promise.race([
+        this.#fetchLatest(checksBacklog),
+        sleep(MAX_OPEN_DELAY_MS, context.signal),
+      ]);
     if (this.backlogEnd) yield [];
     context.signal.throwIfAborted();
     const path = `/v1/certificates/stream?${formatQuery(request)}`;
     const socket = this.#endpoints.openSocket(context, path);
     const stream = socket && new SocketStream(context, socket, request, this.#listener.onClaim);
+    this.hasHandshakeFailed = stream !== undefined;
     if (stream && (await stream.waitForBeginning())) {
+      this.hasHandshakeFailed = false;
       this.#socket = stream;
       this.#listener.onOpen();
       for (;;) yield await stream.readCertificates();
@@ -91,15 +104,15 @@ export class Connection {
       yield events.map((json) => parseCertificateJson(json, isGapless ? nextHeight++ : undefined));
   }
 
-  /** Fails only for an overload: an endpoint that is catching up has no latest height, but streams. */
-  async #fetchLatest(): Promise<void> {
+  /** Ignores most errors: an endpoint that is catching up has no latest height, but streams. */
+  async #fetchLatest(checksBacklog: boolean): Promise<void> {
     try {
       const latest = await fetchCertificate(this.#context, "/v1/certificates/latest");
-      if (latest.height <= this.#request.from + MAX_STREAM_BACKLOG) return;
+      if (!checksBacklog || latest.height <= this.#request.from + MAX_STREAM_BACKLOG) return;
       this.backlogEnd = latest;
       this.#listener.onBacklog();
     } catch (error) {
-      if (isOverload(error)) throw error;
+      if (isOverload(error) || (this.hasHandshakeFailed && isUnreachable(error))) throw error;
     }
   }
 }

@@ -20,6 +20,7 @@ export class MergedStream {
   readonly #selector: SourceSelector;
   readonly #isGapless: boolean;
   #parent: FinalCertificate | undefined;
+  #background: { readonly controller: AbortController; readonly end: Promise<void> } | undefined;
 
   /** `parent` is the last certificate below `request.from`, if one is known. */
   constructor(
@@ -61,7 +62,7 @@ export class MergedStream {
         );
       const nowMs = performance.now();
       if (batch.length === 0) {
-        // Only a waiting caller starts a check: the delay of a busy one says nothing about the leader.
+        // Only a waiting reader starts a check: the delay of a busy one says nothing about the leader.
         if (nowMs >= this.#selector.findCheckTimeMs()) this.#selector.startCheck(nowMs);
         this.#applyRoles();
         if (nowMs > deadlineMs) return [];
@@ -88,7 +89,29 @@ export class MergedStream {
     }
   }
 
+  /** Reads a newest-only stream while the caller is busy, so that it leaves a failed or lagging leader. */
+  startBackgroundReading(onCertificate: (certificate: FinalCertificate) => void): void {
+    const controller = new AbortController();
+    const readBatches = async (): Promise<void> => {
+      try {
+        for (;;) (await this.readBatch(Infinity, controller.signal)).forEach(onCertificate);
+      } catch (error) {
+        if (error !== controller.signal.reason) throw error;
+      }
+    };
+    this.#background = { controller, end: readBatches() };
+    // `stopBackgroundReading` throws the error.
+    this.#background.end.catch(() => undefined);
+  }
+
+  /** It must resolve before the next `readBatch`. */
+  async stopBackgroundReading(): Promise<void> {
+    this.#background?.controller.abort();
+    await this.#background?.end;
+  }
+
   close(): void {
+    this.#background?.controller.abort();
     for (const subscription of this.#subscriptions) subscription.closeConnection();
   }
 

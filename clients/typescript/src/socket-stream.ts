@@ -16,11 +16,13 @@ const STANDBY_HEARTBEAT_INTERVAL_MS = 60_000;
 const PAUSE_QUEUE_LENGTH = 256;
 /** With this many, it is closed, and opened again once they are read. */
 const MAX_QUEUE_LENGTH = 2048;
+/** Bounds the requests that are buffered for an endpoint that does not read them. */
+const MAX_UNSENT_SIZE = 4096;
 
 /** The part of the standard WebSocket that is used, and what the package `ws` adds. */
 export type Socket = Pick<
   WebSocket,
-  "binaryType" | "onmessage" | "onerror" | "onclose" | "send" | "close"
+  "binaryType" | "bufferedAmount" | "onmessage" | "onerror" | "onclose" | "send" | "close"
 > & { pause?(): void; resume?(): void; terminate?(): void };
 
 /** Returns undefined if the platform cannot open such a socket. */
@@ -107,6 +109,10 @@ export class SocketStream {
 
   /** Changes the subscription, to standby if `request` is undefined. */
   replaceRequest(request: StreamRequest | undefined): void {
+    if (this.#socket.bufferedAmount > MAX_UNSENT_SIZE)
+      this.#closeSocket(
+        new PelagicError("request_failed", "the endpoint does not read its WebSocket"),
+      );
     if (this.#isClosed) return;
     this.#request = request;
     this.#pendingCount++;

@@ -33,7 +33,7 @@ export class SourceSelector {
   #last: Arrival | undefined;
   /** The first arrival. */
   #origin: Arrival | undefined;
-  /** `#last` at the first check. */
+  /** `#last` at the first check since the chain's pace has changed. */
   #first: Arrival | undefined;
   /** When `#last` would have arrived without the delay that has built up since the last check. */
   #punctualTimeMs = Infinity;
@@ -79,9 +79,16 @@ export class SourceSelector {
 
   /** Records that `source` was the first with a valid certificate of `height` and `round`. */
   handleDelivery(source: number, { height, round }: Omit<Arrival, "timeMs">, nowMs: number): void {
-    const durationMs = Number(round - (this.#last?.round ?? round)) * this.#roundIntervalMs;
-    this.#punctualTimeMs = Math.min(nowMs, this.#punctualTimeMs + durationMs);
-    this.#last = { timeMs: nowMs, height, round };
+    const arrival = { timeMs: nowMs, height, round };
+    const [first, last] = [this.#first ?? arrival, this.#last ?? arrival];
+    const computeDurationMs = (start: Arrival): number =>
+      Number(round - start.round) * this.#roundIntervalMs;
+    this.#punctualTimeMs = Math.min(nowMs, this.#punctualTimeMs + computeDurationMs(last));
+    // A chain may pause or slow down without skipping rounds. That time must not excuse a later delay.
+    const hasPaused = nowMs - last.timeMs > this.#minIntervalMs + MAX_DELAY_MS;
+    if (hasPaused || computeDurationMs(first) > nowMs - first.timeMs)
+      [this.#first, this.#roundIntervalMs] = [undefined, 0];
+    this.#last = arrival;
     this.#origin ??= this.#last;
     // A certificate can still be on its way when its source goes on standby.
     if (!this.getRole(source).isActive) return;

@@ -30,6 +30,7 @@ export class Subscription {
   /** Grows only while this endpoint supplies valid batches, to bound the cost of a forged one. */
   #batchLimit = MIN_BATCH_SIZE;
   #connection: Connection | undefined;
+  #hasHandshakeFailed = false;
   #errors: unknown[] = [];
   #backoff = new Backoff();
   #retryAtMs = 0;
@@ -58,7 +59,13 @@ export class Subscription {
       const remainingMs = this.#retryAtMs - performance.now();
       if (remainingMs > 0) return remainingMs;
       const [request, listener] = [this.#buildRequest(), this.#createListener()];
-      this.#connection = new Connection(this.#endpoints, this.endpoint, request, listener);
+      this.#connection = new Connection(
+        this.#endpoints,
+        this.endpoint,
+        request,
+        listener,
+        this.#hasHandshakeFailed,
+      );
     }
     if (!this.#connection.isReading) void this.#readUntilFull(this.#connection);
     return Infinity;
@@ -106,6 +113,7 @@ export class Subscription {
   }
 
   closeConnection(): void {
+    this.#hasHandshakeFailed = this.#connection?.hasHandshakeFailed ?? this.#hasHandshakeFailed;
     this.#connection?.close();
     [this.#connection, this.#role] = [undefined, undefined];
   }

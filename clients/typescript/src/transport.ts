@@ -82,6 +82,12 @@ export function isOverload(error: unknown): boolean {
   );
 }
 
+/** Returns whether the request reached no server, or only a proxy that has none. */
+export function isUnreachable(error: unknown): boolean {
+  if (error instanceof StatusError) return error.status >= 500 && !error.getField("code");
+  return error instanceof PelagicError && error.code === "request_failed";
+}
+
 /** Returns the parsed body of `GET path`. */
 export async function fetchJson(
   context: RequestContext,

@@ -9,11 +9,19 @@ import {
   isSameHash,
   PelagicClient,
 } from "pelagic-client";
-import { collectItems, listHeights, waitUntil } from "../../test-support/helpers.ts";
+import { DirectoryStore } from "pelagic-client/node";
+import {
+  collectItems,
+  createTemporaryDirectory,
+  listHeights,
+  waitUntil,
+} from "../../test-support/helpers.ts";
 import { createChainHandler, formatEvent, startServer } from "../../test-support/mock-server.ts";
 import { MockStream } from "../../test-support/mock-stream.ts";
 import { listIntegers } from "../../test-support/test-chain.ts";
+import { type Socket, SocketStream } from "../src/socket-stream.ts";
 import { SourceSelector } from "../src/source-selector.ts";
+import type { RequestContext } from "../src/transport.ts";
 import { chain, forgedChain, startClient, UNREACHED_TIMEOUT_MS } from "./support.ts";
 
 type Watcher = AsyncGenerator<FinalCertificate, never>;
@@ -47,14 +55,13 @@ async function startRace(
   context: TestContext,
   method: (typeof METHODS)[number],
   options?: Partial<ClientOptions>,
-): Promise<{ leader: MockStream; other: MockStream; watcher: Watcher }> {
+): Promise<{ leader: MockStream; other: MockStream; client: PelagicClient; watcher: Watcher }> {
   const [leader, other] = [
     await MockStream.start(context, chain, 1),
     await MockStream.start(context, chain, 1),
   ];
-  const watcher = createClient([leader.url, other.url], options)[method]({
-    signal: createSignal(context),
-  });
+  const client = createClient([leader.url, other.url], options);
+  const watcher = client[method]({ signal: createSignal(context) });
   await deliverHeight(watcher, leader, 1);
   await deliverHeight(watcher, leader, 2);
   await waitUntil("the second subscription", () => other.queries.length > 0);
@@ -62,7 +69,7 @@ async function startRace(
   await deliverHeight(watcher, leader, 3);
   if (!options?.racesEndpoints) await waitUntil("standby", () => other.queries.length > 1);
   other.publishHeight(3);
-  return { leader, other, watcher };
+  return { leader, other, client, watcher };
 }
 
 for (const method of METHODS) {
@@ -196,6 +203,84 @@ test("watchLatest keeps its interval although the server does not, and yields th
   assert.deepEqual(server.queries, ["min_interval_ms=300&min_height=2"]);
 });
 
+for (const [fault, breakLeader] of Object.entries({
+  fails: (leader: MockStream) => {
+    leader.chain = forgedChain;
+    leader.publishHeight(5);
+  },
+  "falls behind": (leader: MockStream) => leader.publishHeight(5),
+})) {
+  test(`a busy caller of watchLatest gets the newest height if the leader ${fault}`, async (context) => {
+    const { leader, other, client, watcher } = await startRace(context, "watchLatest");
+    await deliverHeight(watcher, leader, 4);
+    breakLeader(leader);
+    other.publishHeight(50);
+    await waitUntil("height 50", () => client.getHighWaterMark() === 50n, 20_000);
+    assert.equal((await watcher.next()).value.height, 50n);
+  });
+}
+
+test("watchLatest yields no height below a mark that another process has stored", async (context) => {
+  const [lagging, current] = [
+    await MockStream.start(context, chain, 1),
+    await MockStream.start(context, chain, 9),
+  ];
+  const [path, codes] = [createTemporaryDirectory(context), [] as ErrorCode[]];
+  const watcher = createClient([lagging.url], {
+    store: new DirectoryStore(path),
+    timeoutMs: 2000,
+    onEndpointFailure: ({ error }) => codes.push(error.code),
+  }).watchLatest({ signal: createSignal(context) });
+  await deliverHeight(watcher, lagging, 1);
+  await deliverHeight(watcher, lagging, 2);
+  await createClient([current.url], { store: new DirectoryStore(path) }).getLatest();
+  lagging.publishHeight(3);
+  let hasResult = false;
+  const next = watcher.next().finally(() => (hasResult = true));
+  await waitUntil("a refusal or a result", () => hasResult || codes.includes("stale_response"));
+  lagging.publishHeight(9);
+  assert.equal((await next).value.height, 9n);
+});
+
+for (const method of METHODS) {
+  test(`${method} opens no further WebSocket to an endpoint that answers no request`, async (context) => {
+    let [isDown, handshakeCount, failureCount] = [false, 0, 0];
+    const url = await startServer(
+      context,
+      (url, response) =>
+        isDown ? response.destroy() : createChainHandler(chain, 1)(url, response),
+      (socket) => {
+        handshakeCount++;
+        socket.terminate();
+      },
+    );
+    const client = createClient([url], { onEndpointFailure: () => failureCount++ });
+    const watcher = client[method]({ signal: createSignal(context) });
+    await watcher.next();
+    isDown = true;
+    watcher.next().catch(() => undefined);
+    await waitUntil("four failures", () => failureCount >= 4);
+    assert.equal(handshakeCount, 1);
+    isDown = false;
+    await waitUntil("another handshake", () => handshakeCount > 1);
+  });
+}
+
+test("closes a WebSocket whose endpoint reads no request", async () => {
+  const socket = { bufferedAmount: 0, close: () => undefined } as Socket & {
+    bufferedAmount: number;
+  };
+  socket.send = (text) => {
+    socket.bufferedAmount += String(text).length;
+  };
+  const context = { signal: new AbortController().signal, timeoutMs: 1000 } as RequestContext;
+  const request = { from: 1n, minIntervalMs: undefined };
+  const stream = new SocketStream(context, socket, request, () => undefined);
+  for (let index = 0; index < 10_000; index++) stream.replaceRequest(undefined);
+  assert.ok(socket.bufferedAmount < 8192, `${socket.bufferedAmount} unsent bytes`);
+  await assert.rejects(stream.readCertificates(), /does not read/);
+});
+
 test("watchLatest never goes backward on server-sent events", async (context) => {
   const { client } = await startClient(context, [
     (url, response) =>
@@ -230,6 +315,29 @@ test("checks a leader before it trails by 750 ms, and a punctual one rarely", ()
   let lagMs = 0;
   for (checkCount = 0; checkCount === 0; lagMs += 50) deliverRound(lastMs + 550);
   assert.ok(lagMs <= 750, `a lag of ${lagMs} ms`);
+});
+
+test("a pause or a slow period of the chain does not hide a lag", () => {
+  const repeatInterval = (intervalMs: number, count: number): number[] =>
+    Array(count).fill(intervalMs);
+  for (const historyMs of [
+    [...repeatInterval(100, 40), 8000],
+    [...repeatInterval(100, 40), 8000, ...repeatInterval(100, 20)],
+    [...repeatInterval(600, 100), ...repeatInterval(100, 20)],
+  ]) {
+    const selector = new SourceSelector(2, 0, 0);
+    let [round, checkCount, lastMs] = [0n, 0, 0];
+    const deliverAfter = (intervalMs: number): void => {
+      for (; selector.findCheckTimeMs() <= lastMs + intervalMs; checkCount++)
+        selector.startCheck(Math.max(selector.findCheckTimeMs(), lastMs));
+      [round, lastMs] = [round + 1n, lastMs + intervalMs];
+      selector.handleDelivery(0, { height: round, round }, lastMs);
+    };
+    [...historyMs, 100].forEach(deliverAfter);
+    checkCount = 0;
+    repeatInterval(200, 9).forEach(deliverAfter);
+    assert.ok(checkCount > 0, `no check at a lag of 900 ms after ${historyMs.length} rounds`);
+  }
 });
 
 test("a claim counts only beyond what the interval explains", () => {

@@ -32,7 +32,7 @@ pub struct Client {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) endpoints: Arc<EndpointSet>,
     pub(crate) options: ClientOptions,
-    high_water_mark: Arc<HighWaterMark>,
+    pub(crate) high_water_mark: Arc<HighWaterMark>,
     page_hedge_delay: Arc<HedgeDelay>,
 }
 

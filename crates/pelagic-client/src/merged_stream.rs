@@ -1,10 +1,12 @@
 //! Follows several endpoints at once, and verifies each height once, from whichever has it first (Q3, Q4, Q8).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use pelagic_certificate::{Certificate, CertificateBody, FinalCertificate};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
@@ -24,7 +26,8 @@ pub(crate) struct MergedStream {
     /// By endpoint index, the errors since the last certificate or the last error returned.
     failures: BTreeMap<usize, (Endpoint, EndpointError)>,
     endpoint_count: usize,
-    selector: watch::Sender<SourceSelector>,
+    /// That of a gapless stream. A busy caller delays its leader, so only a waiting one starts a check.
+    caller_selector: Option<watch::Sender<SourceSelector>>,
     /// One per open stream. Dropping them closes the connections.
     _tasks: JoinSet<()>,
 }
@@ -97,7 +100,19 @@ impl MergedStream {
         if stream_count < endpoints.len() {
             tasks.spawn(merger.poll_idle_sources());
         }
-        Self { events, endpoint_count: endpoints.len(), failures: BTreeMap::new(), selector, _tasks: tasks }
+        let caller_selector = if min_interval.is_some() {
+            tasks.spawn(async move { match run_checks(&selector).await {} });
+            None
+        } else {
+            Some(selector)
+        };
+        Self {
+            events,
+            endpoint_count: endpoints.len(),
+            failures: BTreeMap::new(),
+            caller_selector,
+            _tasks: tasks,
+        }
     }
 
     /// Returns the next heights, or an error once every endpoint has failed. Cancelling it loses nothing.
@@ -105,17 +120,10 @@ impl MergedStream {
     /// An empty result ends the stream: the caller must read the backlog in pages.
     pub(crate) async fn read_certificates(&mut self) -> Result<Vec<FinalCertificate>, ClientError> {
         while self.failures.len() < self.endpoint_count {
-            // Only a waiting caller starts a check, since the delay of a busy one says nothing about the leader.
-            let mut selector = self.selector.subscribe();
-            let check_time = selector.borrow().find_check_time();
             let event = tokio::select! {
                 biased;
                 Some(event) = self.events.recv() => event,
-                _ = selector.changed() => continue,
-                () = sleep_until(check_time.unwrap_or_else(Instant::now)), if check_time.is_some() => {
-                    self.selector.send_modify(|selector| selector.start_check(Instant::now()));
-                    continue;
-                }
+                Some(never) = OptionFuture::from(self.caller_selector.as_ref().map(run_checks)) => match never {},
             };
             match event {
                 Event::Certificates(certificates) => {
@@ -129,6 +137,21 @@ impl MergedStream {
         Err(ClientError::AllEndpointsFailed {
             failures: std::mem::take(&mut self.failures).into_values().collect(),
         })
+    }
+}
+
+/// Starts each check of `selector` when it is due.
+async fn run_checks(selector: &watch::Sender<SourceSelector>) -> Infallible {
+    let mut changes = selector.subscribe();
+    loop {
+        let check_time = changes.borrow_and_update().find_check_time();
+        tokio::select! {
+            biased;
+            _ = changes.changed() => {}
+            Some(()) = OptionFuture::from(check_time.map(sleep_until)) => {
+                selector.send_modify(|selector| selector.start_check(Instant::now()));
+            }
+        }
     }
 }
 

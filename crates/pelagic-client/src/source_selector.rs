@@ -42,7 +42,7 @@ struct Schedule {
     origin: (Instant, u64),
     /// When the last would have arrived without the delay that has built up since the last check.
     punctual_time: Instant,
-    /// `last` at the first check.
+    /// `last` at the first check since the chain's pace has changed.
     first: Option<(Instant, u64)>,
     /// An estimate from below, whose error falls with each check. So the checks become rarer.
     round_interval: Duration,
@@ -104,9 +104,16 @@ impl SourceSelector {
             first: None,
             round_interval: Duration::ZERO,
         });
-        let round_count = round.saturating_sub(schedule.last.1).try_into().unwrap_or(u32::MAX);
-        let delay = (now - schedule.punctual_time)
-            .saturating_sub(schedule.round_interval.saturating_mul(round_count));
+        let compute_duration = |start_round: u64| {
+            let round_count = round.saturating_sub(start_round).try_into().unwrap_or(u32::MAX);
+            schedule.round_interval.saturating_mul(round_count)
+        };
+        let delay = (now - schedule.punctual_time).saturating_sub(compute_duration(schedule.last.1));
+        // A chain may pause or slow down without skipping rounds. That time must not excuse a later delay.
+        let has_paused = now - schedule.last.0 > self.min_interval + MAX_DELAY;
+        if has_paused || schedule.first.is_some_and(|(time, round)| compute_duration(round) > now - time) {
+            (schedule.first, schedule.round_interval) = (None, Duration::ZERO);
+        }
         (schedule.last, schedule.height, schedule.punctual_time) = (last, height, now - delay);
         // A certificate can still be on its way when its source goes on standby.
         if matches!(self.roles[source], Role::Active(_)) {
@@ -266,6 +273,26 @@ mod tests {
             });
             let lag_ms = (slow_count.unwrap() - 1) * (slow_interval_ms - interval_ms);
             assert!(lag_ms <= 750, "{interval_ms} and {slow_interval_ms} ms: a lag of {lag_ms} ms");
+        }
+    }
+
+    #[test]
+    fn pause_or_slow_period_of_the_chain_does_not_hide_a_lag() {
+        for history_ms in [
+            [vec![100; 40], vec![8000]].concat(),
+            [vec![100; 40], vec![8000], vec![100; 20]].concat(),
+            [vec![600; 100], vec![100; 20]].concat(),
+        ] {
+            let (mut harness, mut round, mut time_ms) = (Harness::new(0), 0, 0);
+            let mut deliver_after = |harness: &mut Harness, interval_ms: u64| {
+                (round, time_ms) = (round + 1, time_ms + interval_ms);
+                harness.deliver_round(0, round, time_ms);
+            };
+            history_ms.iter().for_each(|&interval_ms| deliver_after(&mut harness, interval_ms));
+            deliver_after(&mut harness, 100);
+            harness.check_times_ms.clear();
+            (0..9).for_each(|_| deliver_after(&mut harness, 200));
+            assert!(!harness.check_times_ms.is_empty(), "no check at a lag of 900 ms after {history_ms:?}");
         }
     }
 

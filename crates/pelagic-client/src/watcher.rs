@@ -1,6 +1,7 @@
 //! Yields consecutive or the newest heights (Q3) while the client holds a fresh certificate (Q5).
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use pelagic_certificate::FinalCertificate;
@@ -45,7 +46,8 @@ impl Client {
     }
 
     /// Follows only the latest certificate, and downloads at most one per `min_interval`. It skips heights, and never
-    /// goes backward. Two results are at least 90% of `min_interval` apart, which allows for the network's jitter.
+    /// goes below an earlier result or the stored high-water mark. Two results are at least 90% of `min_interval` apart, which
+    /// allows for the network's jitter.
     pub fn watch_latest(&self, min_interval: Duration) -> Result<Watcher, ClientError> {
         if min_interval > MAX_MIN_INTERVAL {
             return Err(ClientError::IntervalTooLong { min_interval });
@@ -92,6 +94,10 @@ impl Watcher {
 
     async fn wait_for_certificates(&mut self) -> Result<(), ClientError> {
         self.next_height.map_or(Ok(()), |height| self.client.check_height(height))?;
+        // The result of a cancelled call may no longer be the newest.
+        if let Some(outdated) = self.verified.pop_front_if(|_| self.min_interval.is_some()) {
+            (self.next_height, self.resume_time) = (Some(outdated.body.height), Instant::now());
+        }
         if self.verified.is_empty() && self.resume_time > Instant::now() {
             sleep_until(self.resume_time).await;
         }
@@ -147,13 +153,7 @@ impl Watcher {
     /// Returns zero or more certificates from height `from`. Cancelling it loses nothing.
     async fn read_certificates(&mut self, from: u64) -> Result<Vec<FinalCertificate>, ClientError> {
         if self.min_interval.is_some() {
-            loop {
-                // The stream keeps running while the caller is busy, and other calls may have verified a higher one.
-                match self.client.verifier.get_highest() {
-                    Some(highest) if highest.body.height >= from => return Ok(vec![highest]),
-                    _ => self.open_stream(from).read_certificates().await?,
-                };
-            }
+            return self.read_newest(from).await;
         }
         if from < self.backlog_end {
             let (client, limit) =
@@ -168,6 +168,24 @@ impl Watcher {
                 self.client.verifier.get_highest().map_or(0, |highest| highest.body.height.saturating_add(1));
         }
         Ok(certificates)
+    }
+
+    /// Returns the highest verified certificate, once that is at least at `from` and at the stored mark.
+    async fn read_newest(&mut self, from: u64) -> Result<Vec<FinalCertificate>, ClientError> {
+        let verifier = Arc::clone(&self.client.verifier);
+        let get_highest_height = || verifier.get_highest().map(|highest| highest.body.height);
+        // The stream keeps running while the caller is busy, and other calls may have verified a higher one.
+        while get_highest_height() < Some(from) {
+            self.open_stream(from).read_certificates().await?;
+        }
+        // Another process may have raised the mark. The stream's next certificate could be below it again.
+        let mark = self.client.high_water_mark.reload_height()?;
+        while get_highest_height() < mark {
+            let client = self.client.clone();
+            let query = async move { client.query_latest_height(None).await };
+            run_query(&mut self.latest_query, &mut self.query_backoff, query).await?;
+        }
+        Ok(Vec::from_iter(verifier.get_highest()))
     }
 
     fn open_stream(&mut self, from: u64) -> &mut MergedStream {

@@ -130,3 +130,26 @@ async fn takes_no_failed_stat_for_a_missing_slot() {
     let options = ClientOptions { high_water_mark_path: Some(path), ..build_options() };
     assert!(matches!(create_client_with(&[&origin.url], options), Err(ClientError::HighWaterMark { .. })));
 }
+
+#[tokio::test]
+async fn newest_only_watcher_returns_no_height_below_the_mark_of_another_process() {
+    let (origin, directory) = (start_origin(1), tempfile::tempdir().unwrap());
+    let path = directory.path().join("mark");
+    let options = ClientOptions {
+        high_water_mark_path: Some(path.clone()),
+        grace_period: Duration::from_millis(50),
+        ..build_options()
+    };
+    let mut watcher =
+        create_client_with(&[&origin.url], options).unwrap().watch_latest(Duration::ZERO).unwrap();
+    assert_next_heights(&mut watcher, [1]).await;
+    write_mark(&path, 9);
+    origin.publish_certificates(&CHAIN.sign_range(2..=3));
+    let failure = get_failure(expect_completion(watcher.next_certificate()).await);
+    assert!(
+        matches!(failure, EndpointError::Stale { .. }) || failure.get_code() == Some("behind_min_height"),
+        "{failure}"
+    );
+    origin.publish_certificates(&CHAIN.sign_range(4..=9));
+    expect_completion(assert_next_heights(&mut watcher, [9])).await;
+}

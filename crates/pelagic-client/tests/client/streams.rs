@@ -179,6 +179,24 @@ async fn busy_caller_of_a_newest_only_watcher_gets_the_newest_height() {
     assert_eq!(client.get_high_water_mark(), Some(30));
 }
 
+/// The other server sends its certificate only after a check, or after the leader's failure.
+#[tokio::test]
+async fn busy_caller_gets_the_newest_height_if_the_leader_fails_or_falls_behind() {
+    for chain in [&TestChain::new(2, 400), &*CHAIN] {
+        let Servers { origins, links, mut watcher } = Servers::start(build_options(), watch_newest).await;
+        let initial_count = links[1].get_byte_count();
+        origins[1].publish_certificates(&CHAIN.sign_range(4..=50));
+        origins[0].publish_certificates(&[chain.sign_height(4)]);
+        expect_completion(async {
+            while links[1].get_byte_count() < initial_count + CHAIN.sign_height(50).encode().len() {
+                sleep(Duration::from_millis(10)).await;
+            }
+            while watcher.next_certificate().await.unwrap().body.height < 50 {}
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn newest_only_watcher_never_goes_backward_on_a_server_that_ignores_its_query() {
     let server = MockServer::start(|target| match target.contains("stream") {
