@@ -12,7 +12,7 @@ record. Three paths consulted neither, and each file was a single copy ([156](..
 | Compare with `digests-v1.bin`, which outlasts a record; an entry with 4 of 8 equal bytes counts as damaged | Built. It tolerated flipped bits, but `copy_resumes_after_a_crash_at_any_write` failed at once: a power loss can fill a block with garbage, which then refused its heights forever. |
 | **The same, with a checksum in each entry** | Chosen. 5 bytes of the hash stay, and 3 become a CRC. Only a seal, with its variants, overrules a damaged entry. So either one can be lost. At first any valid certificate did, which would have exposed every height that 0.4.0 had pruned. |
 
-The first 5 bytes are those of 0.4.0, so the file needs no migration, and a read adds the checksums. The entry of a height that 0.4.0 has pruned counts as damaged until that is fetched again, so losing its seal or variants can still change it.
+The first 5 bytes are those of 0.4.0, so the file needs no migration, and a read adds the checksums. The entry of a height that 0.4.0 has pruned counts as damaged until that is fetched again, so it can still change if its seal is replaced by another, or its variants are deleted.
 The comparison made the copy by ranges simpler: it verifies signatures, with or without a seal. Only the height that differs gets a 503, and no longer its chunk.
 
 An unsealed height is not compared. A power loss can keep the digest of a record that was never served, and a stream must not wait for that variant.

@@ -24,7 +24,7 @@ use crate::{EndpointError, InvalidEndpoint, estimate_decoded_size};
 /// Holds any page of certificates, and any epoch document.
 const MAX_RESPONSE_SIZE: usize = 4 << 20;
 /// Holds the decoded epoch document of 1,000 members.
-const MAX_DECODED_SIZE: usize = 16 << 20;
+pub const MAX_DECODED_SIZE: usize = 16 << 20;
 const MAX_ERROR_SIZE: usize = 4096;
 /// The number of bytes that restart the timeout of a download. A trickle of fewer does not hold it open.
 const PROGRESS_SIZE: usize = 4096;

@@ -62,7 +62,7 @@ mod web_socket;
 pub use backoff::Backoff;
 pub use base_url::{InvalidEndpoint, redact_url};
 pub use client::{Client, PAGE_SIZE};
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, MAX_DECODED_SIZE};
 pub use endpoint_error::EndpointError;
 pub use error::{ClientError, MAX_MIN_INTERVAL};
 pub use events::{EventDecoder, EventTooLarge};

@@ -103,6 +103,7 @@ impl History {
     }
 
     /// Like [`Self::insert`], but skips each certificate of a sealed or pruned height that has had other bytes (H7).
+    /// With [`ChunkTrust::Seal`], `certificates` are of one chunk.
     pub fn insert_unchanged(
         &self,
         mut certificates: Vec<FinalCertificate>,
@@ -114,7 +115,12 @@ impl History {
                 || self.segment_files.has_seal(layout.compute_segment(height))
         };
         certificates.retain(|certificate| self.find_range(certificate.body.height).is_none());
-        let mut changed = Vec::new();
+        let first_chunk =
+            certificates.first().and_then(|first| layout.compute_chunk_heights(first.body.height));
+        // Without its variants, a seal does not show what has been served.
+        let lacks_variants =
+            first_chunk.is_some_and(|heights| self.list_corrupt_variants().contains(heights.start()));
+        let (trust, mut changed) = (if lacks_variants { ChunkTrust::Signatures } else { trust }, Vec::new());
         for run in certificates.chunk_by(|lower, upper| lower.body.height + 1 == upper.body.height) {
             if run.iter().any(|certificate| is_immutable(certificate.body.height)) {
                 changed.extend(

@@ -91,6 +91,10 @@ impl Index {
         self.heights_since_checkpoint >= CHECKPOINT_INTERVAL
     }
 
+    pub(crate) fn request_checkpoint(&mut self) {
+        self.heights_since_checkpoint += CHECKPOINT_INTERVAL;
+    }
+
     pub(crate) fn add_heights(&mut self, heights: RangeInclusive<u64>) {
         self.heights_since_checkpoint += heights.end() - heights.start() + 1;
         self.stored.insert(heights.clone());

@@ -1,12 +1,12 @@
 //! Reads every record again and again, so that damage is found while other servers still have the certificate.
 //!
 //! A read compares each record with its digest. A chunk of a sealed segment is also compared with its hash. Each batch
-//! also reads one seal of a pruned segment.
+//! also reads the seal and the variants of one pruned segment.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use pelagic_segment::Chunk;
+use pelagic_segment::{Chunk, SegmentFile, SegmentStore};
 
 use crate::{History, HistoryError};
 
@@ -95,13 +95,15 @@ impl Scrubber {
         Ok((start.elapsed() * PAUSE_FACTOR).clamp(min_pause, MAX_PAUSE))
     }
 
-    /// A corrupt seal then counts as lost.
+    /// The history records which of them are corrupt.
     fn scrub_pruned_seal(&mut self, history: &History) -> Result<(), HistoryError> {
         let pruned_count = history.get_segment_layout().compute_segment(history.get_first_retained_height());
         if pruned_count > 0 {
             let segment = self.next_pruned_segment.unwrap_or_else(generate_number) % pruned_count;
             self.next_pruned_segment = Some(segment + 1);
-            history.read_seal(segment)?;
+            for chunk in history.read_seal(segment)?.iter().flat_map(|seal| seal.iterate_chunks()) {
+                history.read_file(SegmentFile::Variants { first_height: chunk.first_height })?;
+            }
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The directories `seals` and `variants`. Each file ends with the CRC-32 of its name and contents.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use parking_lot::{Mutex, RwLock};
@@ -20,6 +21,8 @@ pub(crate) struct SegmentFiles {
     sealed: RwLock<RangeInclusiveSet<u64>>,
     /// The segments that have left `sealed` since the last [`Self::take_lost_seals`].
     lost: Mutex<RangeInclusiveSet<u64>>,
+    /// The first height of each chunk whose variants were corrupt when they were last accessed.
+    corrupt_variants: Mutex<BTreeSet<u64>>,
     /// Two writes of one file would share their temporary file.
     write_lock: Mutex<()>,
 }
@@ -91,9 +94,8 @@ impl SegmentFiles {
         if let (Some(segment), None) = (seal, &contents) {
             tracing::warn!(segment, "the stored seal is missing or corrupt");
             self.forget_seal(segment);
-        } else if is_present && contents.is_none() {
-            tracing::warn!(%file, "the stored variants are corrupt");
         }
+        self.record_variants_state(file, is_present && contents.is_none());
         Ok(contents)
     }
 
@@ -113,6 +115,7 @@ impl SegmentFiles {
         if let SegmentFile::Seal { segment } = file {
             self.sealed.write().insert(segment..=segment);
         }
+        self.record_variants_state(file, false);
         Ok(())
     }
 
@@ -121,6 +124,19 @@ impl SegmentFiles {
         let _write_guard = self.write_lock.lock();
         self.forget_seal(segment);
         Ok(directory.disk.delete_file(&get_path(directory, SegmentFile::Seal { segment }))?)
+    }
+
+    pub(crate) fn list_corrupt_variants(&self) -> Vec<u64> {
+        self.corrupt_variants.lock().iter().copied().collect()
+    }
+
+    fn record_variants_state(&self, file: SegmentFile, is_corrupt: bool) {
+        let SegmentFile::Variants { first_height } = file else { return };
+        if !is_corrupt {
+            self.corrupt_variants.lock().remove(&first_height);
+        } else if self.corrupt_variants.lock().insert(first_height) {
+            tracing::warn!(first_height, "the stored variants of a chunk are corrupt");
+        }
     }
 
     fn forget_seal(&self, segment: u64) {

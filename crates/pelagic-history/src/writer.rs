@@ -36,7 +36,12 @@ impl Writer {
             lower.body.height.checked_add(1) == Some(upper.body.height) && get_size(lower) == get_size(upper)
         };
         for run in certificates.chunk_by(is_in_run) {
+            let file_count = self.contents.records.list_files().len();
             let file = self.contents.records.open_file(&self.contents.directory, get_size(&run[0]))?;
+            // From now on, only the ends in a checkpoint reveal the loss of an earlier file.
+            if file_count > 0 && self.contents.records.list_files().len() > file_count {
+                self.contents.index.write().request_checkpoint();
+            }
             let heights = run[0].body.height..=run[run.len() - 1].body.height;
             let gaps = Vec::from_iter(self.contents.index.read().get_stored().gaps(&heights));
             for gap in gaps {

@@ -43,6 +43,21 @@ fn each_epoch_has_its_own_certificate_size() {
 }
 
 #[test]
+fn loss_of_the_earlier_record_file_shows_right_after_a_resize() {
+    let (chain, directory) = (TestChain::new(1, 400), tempfile::tempdir().unwrap());
+    let history = History::open(&directory, &chain.anchor).unwrap();
+    for certificates in
+        [chain.build_unsigned_range(1..=9000), TestChain::new(1, 4).build_unsigned_range(9001..=9100)]
+    {
+        history.insert(&certificates).and_then(|()| history.sync()).unwrap();
+    }
+    drop(history);
+    fs::remove_file(directory.path().join("certificates-v1-305.bin")).unwrap();
+    let ranges = History::open(&directory, &chain.anchor).unwrap().get_ranges();
+    assert!(ranges.iter().all(|heights| *heights.start() > 8000), "{ranges:?}");
+}
+
+#[test]
 fn served_variant_survives_sealing_and_pruning() {
     let (chain, directory) = (TestChain::new(1, 400), tempfile::tempdir().unwrap());
     let (sealed, own) = (chain.sign_range(1..=100), chain.sign_variant(50));

@@ -122,13 +122,16 @@ async fn read_skip_proof(state: &State, next_height: u64) -> Result<Vec<String>,
     Ok(proof)
 }
 
-/// Lists the newest ranges of servable heights, so that a relay asks only for those.
-pub(crate) fn serve_stored_ranges(state: &State) -> Result<ApiResponse, ApiError> {
+/// Lists the newest ranges of servable heights, after making them durable (A1), so that a relay asks only for those.
+pub(crate) async fn serve_stored_ranges(state: &State) -> Result<ApiResponse, ApiError> {
     let (ranges, final_height) =
         (state.chain.get_history()?.get_ranges(), state.chain.get_progress().final_height);
     let newest = &ranges[ranges.len().saturating_sub(MAX_RANGE_LIMIT as usize)..];
     let bounds = newest.iter().filter_map(|range| Some([*range.start(), final_height?.min(*range.end())]));
     let bounds: Vec<_> = bounds.filter(|[first, last]| first <= last).collect();
+    if let Some(([first, _], [_, last])) = bounds.first().zip(bounds.last()) {
+        state.chain.sync_heights(&(*first..=*last)).await?;
+    }
     Ok(build_full_response(JSON, NO_STORE, serde_json::json!({"ranges": bounds}).to_string()))
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use pelagic_history::{History, HistoryError};
+use pelagic_history::History;
 use tokio::sync::{Mutex, watch};
 
 use crate::{ApiError, Host};
@@ -114,17 +114,16 @@ impl ChainView {
         }
         let stored = history.find_range(from).ok_or_else(|| ApiError::history_unavailable(from))?;
         let heights = from..=from.saturating_add(limit - 1).min(final_height).min(*stored.end());
-        if history.needs_sync(&heights) {
-            self.sync_history(history, &heights).await?;
-        }
+        self.sync_heights(&heights).await?;
         Ok(Some(heights))
     }
 
-    async fn sync_history(
-        &self,
-        history: &Arc<History>,
-        heights: &RangeInclusive<u64>,
-    ) -> Result<(), HistoryError> {
+    /// Makes the stored ones of `heights` durable.
+    pub(crate) async fn sync_heights(&self, heights: &RangeInclusive<u64>) -> Result<(), ApiError> {
+        let history = self.get_history()?;
+        if !history.needs_sync(heights) {
+            return Ok(());
+        }
         let _sync_guard = self.sync_lock.lock().await;
         if history.needs_sync(heights) {
             let history = Arc::clone(history);

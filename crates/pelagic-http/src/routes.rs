@@ -216,7 +216,7 @@ async fn route_resource(
             permit.add_request_cost(urls.client_urls.len() / CERTIFICATES_PER_REQUEST as usize);
             Ok(build_full_response(JSON, SHARED_ONE_SECOND, json!(urls).to_string()))
         }
-        ("history", "") => serve_stored_ranges(state),
+        ("history", "") => serve_stored_ranges(state).await,
         ("segments", suffix) => {
             if !suffix.ends_with(MANIFEST_NAME) {
                 permit.add_request_cost((CHUNK_HEIGHT_COUNT / CERTIFICATES_PER_REQUEST) as usize);

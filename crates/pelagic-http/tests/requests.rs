@@ -70,9 +70,13 @@ fn distinguishes_future_missing_and_unpublished_heights() {
 #[test]
 fn syncs_a_height_before_serving_it_and_not_earlier() {
     let (chain, origin) = start_origin(1);
-    for (height, path) in
-        [(2, "certificates/2"), (3, "certificates/latest"), (4, "certificates?from=1"), (5, "rounds/5")]
-    {
+    for (height, path) in [
+        (2, "certificates/2"),
+        (3, "certificates/latest"),
+        (4, "certificates?from=1"),
+        (5, "rounds/5"),
+        (6, "history"),
+    ] {
         origin.publish_certificates(&chain.build_unsigned_range(height..=height));
         assert_eq!(fetch_path(&origin, "/v1/status").status, 200);
         assert!(origin.history.needs_sync(&(height..=height)));

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use pelagic_client::{MAX_DECODED_SIZE, estimate_decoded_size};
 use pelagic_files::is_access_stalled;
 use pelagic_history::History;
 use pelagic_http::{ApiError, Host, async_trait, encode_metrics};
@@ -157,6 +158,7 @@ impl Host for RelayHost {
         let is_valid = |document: &Value| {
             validate_document(document, self.history.get_anchor(), epoch)
                 .is_some_and(|root| certified_root.is_none_or(|certified_root| certified_root == root))
+                && can_forward(document)
         };
         // An upstream that lags may lack any epoch, and a recent joiner one that has begun.
         let is_future = epoch > self.compute_next_epoch();
@@ -185,6 +187,7 @@ impl Host for RelayHost {
         );
         let is_valid = |document: &Value| {
             document["members"].is_array()
+                && can_forward(document)
                 && document["epoch"]
                     .as_u64()
                     .is_some_and(|epoch| epoch.abs_diff(self.compute_next_epoch()) <= 1)
@@ -274,6 +277,13 @@ fn find_own_problem(snapshot: &Snapshot) -> Option<Problem> {
         message: "this relay is catching up, or awaits a freshness proof, which needs a quorum of the committee and \
                   upstreams of release 0.4.0 or later".into(),
     })
+}
+
+/// Returns whether the next tier accepts the size of the object `document`, as this relay may encode it.
+fn can_forward(document: &Value) -> bool {
+    let mut forwarded = document.clone();
+    forwarded["members_verified"] = false.into();
+    estimate_decoded_size(forwarded.to_string().as_bytes()) <= MAX_DECODED_SIZE
 }
 
 fn build_unavailable_error(path: &str) -> ApiError {

@@ -140,5 +140,6 @@ async fn maintain_history(store: &Store, demands: Option<DemandQueue>) -> Result
         result = store.segments.copy_history() => result,
         Some(result) = OptionFuture::from(serve_demands) => result,
         Some(result) = OptionFuture::from(retention.map(|retention| retention.prune_history(archive))) => result,
+        Some(result) = OptionFuture::from(retention.map(|retention| retention.repair_variants(archive))) => result,
     }
 }

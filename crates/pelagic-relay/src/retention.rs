@@ -37,6 +37,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 const RANGE_DELAY: Duration = Duration::from_secs(3);
 /// For how long a request to one upstream runs before the next one is asked too.
 const UPSTREAM_DELAY: Duration = Duration::from_secs(1);
+/// The pause after a pass over the corrupt variants, some of which no source may have.
+const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Where old heights are stored, and where they come from.
 pub(crate) struct Archive<'a> {
@@ -118,6 +120,31 @@ impl Retention {
             let (history, ranges) = (archive.history.clone(), self.list_prunable(archive.history));
             if !ranges.is_empty() {
                 access_disk(move || history.prune_heights(&ranges)).await.expect("pruning does not panic")?;
+            }
+        }
+    }
+
+    /// Rewrites the corrupt variants of pruned chunks while an upstream still has them. Runs until storage fails.
+    pub(crate) async fn repair_variants(&self, archive: &Archive<'_>) -> Result<Infallible, HistoryError> {
+        let (history, mut pause) = (archive.history, PRUNING_INTERVAL);
+        loop {
+            tokio::time::sleep(pause).await;
+            let pruned = history
+                .list_corrupt_variants()
+                .into_iter()
+                .filter(|height| *height < history.get_first_retained_height());
+            let chunks = Vec::from_iter(
+                pruned.filter_map(|height| history.get_segment_layout().compute_chunk_heights(height)),
+            );
+            pause = if chunks.is_empty() { PRUNING_INTERVAL } else { REPAIR_RETRY_INTERVAL };
+            for heights in chunks {
+                self.fetch_demand(archive, Demand::Heights(heights.clone())).await?;
+                // With the served bytes stored again, the sealed chunk shows which of them are variants.
+                if history.find_range(*heights.start()).is_some_and(|stored| stored.contains(heights.end()))
+                    && let Err(CopyError::Storage(error)) = fetch_sealed_chunk(archive, &heights).await
+                {
+                    return Err(error);
+                }
             }
         }
     }

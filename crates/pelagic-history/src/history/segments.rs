@@ -47,6 +47,11 @@ impl History {
         self.segment_files.take_lost_seals()
     }
 
+    /// Returns the first height of each chunk whose variants a read has found corrupt, and no write has replaced.
+    pub fn list_corrupt_variants(&self) -> Vec<u64> {
+        self.segment_files.list_corrupt_variants()
+    }
+
     /// Returns the stored seal of `segment`, unless it is missing or corrupt.
     pub fn read_seal(&self, segment: u64) -> Result<Option<Seal>, HistoryError> {
         Ok(Seal::read_from(self, &self.get_segment_layout(), segment)?)

@@ -119,16 +119,22 @@ fn start_variant_origin(has_variant: bool) -> Origin {
     origin
 }
 
-/// Returns once the relay has every seal, and only the retained heights.
-fn start_pruned_relay(options: &RelayOptions) -> RunningRelay {
+/// Returns once the relay follows every upstream.
+fn start_connected_relay(options: &RelayOptions) -> RunningRelay {
     let relay = RunningRelay::start_with(options);
     wait_until(|| {
         relay.fetch_path("/readyz").status == 200
-            && fetch_stored_ranges(&relay) == json!([[201, 310]])
-            && (0..3).all(|segment| {
-                relay.fetch_path(&format!("/v1/segments/{segment}/manifest.bin")).status == 200
-            })
+            && fetch_metric(&relay.url, "pelagic_relay_connected_upstreams") as usize
+                == options.upstreams.len()
     });
+    relay
+}
+
+/// Returns once the relay also has every seal, and only the retained heights.
+fn start_pruned_relay(options: &RelayOptions) -> RunningRelay {
+    let relay = start_connected_relay(options);
+    let has_seal = |segment| relay.fetch_path(&format!("/v1/segments/{segment}/manifest.bin")).status == 200;
+    wait_until(|| fetch_stored_ranges(&relay) == json!([[201, 310]]) && (0..3).all(has_seal));
     relay
 }
 
@@ -149,12 +155,18 @@ fn pruned_relay_keeps_its_bytes_after_losing_its_variants_or_its_seal() {
         drop(history);
         drop(start_pruned_relay(&build_pruned_options(directory.path(), &[&first_origin.url])));
         flip_bit(&directory.path().join("history").join(name), 50);
-        let relay = start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url]));
+        if name.starts_with("variants") {
+            // A digest of release 0.4.0 has no checksum.
+            flip_bit(&directory.path().join("history/digests-v1.bin"), 49 * 8 + 7);
+        }
+        let relay = start_connected_relay(&build_pruned_options(directory.path(), &[&sealing.url]));
         relay.fetch_path("/v1/certificates/50.bin").assert_error(503, "history_unavailable");
         assert_eq!(relay.fetch_path("/v1/certificates/51.bin").status, 200);
         drop(relay);
-        let relay =
-            start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url, &with_variant.url]));
+        let relay = start_connected_relay(&build_pruned_options(
+            directory.path(),
+            &[&sealing.url, &with_variant.url],
+        ));
         assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, expected.encode(), "{name}");
     }
 }
@@ -203,13 +215,38 @@ fn relay_repairs_a_sealed_record_only_with_the_same_bytes() {
 }
 
 #[test]
-fn pruned_relay_replaces_a_corrupt_seal_that_no_client_reads() {
+fn pruned_relay_replaces_a_corrupt_seal_and_variants_that_no_client_reads() {
+    let ([sealing, with_variant], directory) =
+        ([false, true].map(start_variant_origin), TempDir::new().unwrap());
+    let history = History::open(directory.path().join("history"), &CHAIN.anchor).unwrap();
+    history.insert(&[CHAIN.sign_variant(50)]).unwrap();
+    drop(history);
+    let relay = start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url]));
+    let paths =
+        ["seals/seal-0", "variants/variants-1"].map(|name| directory.path().join("history").join(name));
+    let expected = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    flip_bit(&paths[0], 50);
+    wait_until(|| std::fs::read(&paths[0]).unwrap() == expected[0]);
+    drop(relay);
+    let _relay =
+        start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url, &with_variant.url]));
+    flip_bit(&paths[1], 50);
+    wait_until(|| std::fs::read(&paths[1]).unwrap() == expected[1]);
+}
+
+#[test]
+fn upstream_that_trickles_a_round_does_not_hide_another() {
     let (origin, directory) = (start_variant_origin(false), TempDir::new().unwrap());
-    let _relay = start_pruned_relay(&build_pruned_options(directory.path(), &[&origin.url]));
-    let path = directory.path().join("history/seals/seal-0");
-    let expected = std::fs::read(&path).unwrap();
-    flip_bit(&path, 50);
-    wait_until(|| std::fs::read(&path).unwrap() == expected);
+    let url = origin.url.clone();
+    let trickling = MockServer::start(move |target| match target {
+        _ if target.contains("rounds") => {
+            MockResponse::from_body([b' '; 1 << 20]).send_in_parts(4096, Duration::from_millis(200))
+        }
+        _ if target.contains("stream") => build_idle_stream(),
+        _ => MockResponse::from_body(fetch_url(format!("{url}{target}")).body),
+    });
+    let relay = start_pruned_relay(&build_pruned_options(directory.path(), &[&trickling.url, &origin.url]));
+    assert_eq!(relay.fetch_path(&format!("/v1/rounds/{}", TestChain::compute_round(50))).status, 200);
 }
 
 #[test]

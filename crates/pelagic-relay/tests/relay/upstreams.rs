@@ -421,3 +421,19 @@ fn checks_an_epoch_document_although_the_first_record_of_its_epoch_is_corrupt() 
     records.write_all_at(b"corrupt", 50).unwrap();
     relay.fetch_path("/v1/epochs/0").assert_error(503, "upstream_unavailable");
 }
+
+#[test]
+fn epoch_document_that_the_next_tier_would_refuse_is_not_forwarded() {
+    let (upstream, directory) = (start_epoch_upstream(1, 1), TempDir::new().unwrap());
+    let mut document = fetch_url(format!("{}/v1/epochs/0", upstream.url)).parse_json();
+    document.as_object_mut().unwrap().remove("members_verified");
+    document["padding"] = "".into();
+    let size = pelagic_client::estimate_decoded_size(document.to_string().as_bytes());
+    document["padding"] = "x".repeat((pelagic_client::MAX_DECODED_SIZE - size) / 4).into();
+    let body = document.to_string();
+    let padding = start_document_proxy(&upstream, move |target| {
+        target.contains("epochs").then(|| MockResponse::from_body(&body))
+    });
+    let relay = RunningRelay::start_ready(&directory, &[&padding.url]);
+    assert_eq!(relay.fetch_path("/v1/epochs/0").status, 503);
+}
