@@ -30,7 +30,7 @@ spec:
           args:
             - relay
             - --anchor=/etc/pelagic/network/anchor.json
-            - --listen=0.0.0.0:8080
+            - --listen=[::]:8080
             - --data-directory=/var/lib/pelagic/data
           env:
             # Add validators of other operators, separated by commas.

@@ -101,6 +101,11 @@ function renderPage(): void {
   const diagnosis = diagnoseState({ status, requestError, latest, age, rejection, anchorChange });
   const { chainView } = diagnosis;
   const members = memberList ? assessMembers(memberList, certificates, chainView, status) : [];
+  // What this browser has verified comes first, so that no malformed report keeps it from the page.
+  if (client && latest) {
+    renderFigures(client.anchor, latest);
+    table.renderRows(certificates);
+  }
   renderDiagnosis(diagnosis);
   document.body.classList.toggle("unreachable", requestError !== undefined);
   getElement("accept-anchor").hidden = !anchorChange;
@@ -110,15 +115,12 @@ function renderPage(): void {
     verifiedHeight: latest?.height ?? -1n,
   });
   renderMemberTable(members, chainView);
-  table.renderRows(certificates);
+  if (latest)
+    renderSignerGrid(latest, memberList?.epoch === Number(latest.epoch) ? members : [], status);
   chart.renderChart();
   if (status) {
     renderServerFacts(status);
     renderCeremonies(status, pin.trusted);
-  }
-  if (client && latest) {
-    renderFigures(client.anchor, latest);
-    renderSignerGrid(latest, memberList?.epoch === Number(latest.epoch) ? members : [], status);
   }
 }
 

@@ -8,6 +8,9 @@ const MIN_PARTICIPATION = 0.5;
 /** For how long a vote outweighs a failed probe, unless two rounds are longer. */
 const MIN_VOTE_LIFETIME_MS = 10_000;
 
+/** A bitmap has only the first quorum of votes, so it lacks a distant member as it does a stopped one. */
+export const ABSENCE_FROM_BITMAPS = `In none of ${WINDOW_SIZE} certificates`;
+
 /** A server that does not follow the committee has `unobserved` members, and can blame none. */
 export type ChainView = "genesis" | "live" | "stalled" | "unobserved";
 
@@ -17,7 +20,7 @@ export interface MemberHealth {
   readonly lastVoteHeight: number | undefined;
   /** The server's figure or, from a server that measures none, its fraction of recent bitmaps. */
   readonly participation: number | undefined;
-  /** Why the member is not signing, if it is not. */
+  /** Why the member is not signing, if it is not, or else `ABSENCE_FROM_BITMAPS`. */
   readonly fault: string | undefined;
 }
 
@@ -59,7 +62,10 @@ export function assessMembers(
     // A distant member is in few bitmaps, and its votes reach this server only now and then.
     if ((member.participation ?? 0) >= MIN_PARTICIPATION) return undefined;
     const isAbsent = bitmaps.length === WINDOW_SIZE && !hasRecentVote;
-    return isAbsent ? `Absent for ${WINDOW_SIZE}+ heights` : undefined;
+    if (!isAbsent) return undefined;
+    return member.participation == null
+      ? ABSENCE_FROM_BITMAPS
+      : `Absent for ${WINDOW_SIZE}+ heights`;
   };
 
   return members.map((member, index) => {

@@ -3,7 +3,7 @@ import type { FinalCertificate } from "pelagic-client";
 import type { Status } from "./api.ts";
 import { getElement, setCells, setText, updateChildren } from "./dom.ts";
 import { formatDuration, formatInteger } from "./format.ts";
-import type { ChainView, MemberHealth } from "./member-health.ts";
+import { ABSENCE_FROM_BITMAPS, type ChainView, type MemberHealth } from "./member-health.ts";
 
 const MIN_COLUMN_COUNT = 4;
 
@@ -27,7 +27,7 @@ export function renderSignerGrid(
       .join(", ");
     cell.dataset.index = String(index);
     cell.classList.toggle("signed", signers.has(index));
-    cell.classList.toggle("faulty", health?.fault !== undefined);
+    cell.classList.toggle("faulty", health !== undefined && isFaulty(health));
     cell.classList.toggle("collector", collectors.includes(index));
   });
   setText("grid-note", `height ${formatInteger(height)}`);
@@ -35,8 +35,8 @@ export function renderSignerGrid(
 
 /** Lists the members that match the filter, with those that are not signing first. */
 export function renderMemberTable(members: readonly MemberHealth[], chainView: ChainView): void {
-  const faultyCount = members.filter(({ fault }) => fault).length;
-  setText("member-summary", summarizeMembers(members.length, faultyCount, chainView));
+  const faultyCount = members.filter(isFaulty).length;
+  setText("member-summary", summarizeMembers(members, faultyCount, chainView));
   getElement("member-summary").classList.toggle("faulty", faultyCount > 0);
 
   const filter = getElement<HTMLInputElement>("member-filter").value.trim().toLowerCase();
@@ -45,8 +45,8 @@ export function renderMemberTable(members: readonly MemberHealth[], chainView: C
     .sort((left, right) => Number(!left.fault) - Number(!right.fault));
   getElement("no-members").hidden = rows.length > 0 || members.length === 0;
   updateChildren(getElement("members"), "tr", rows, (row, health) => {
-    const { index, member, fault, lastVoteHeight, participation } = health;
-    row.classList.toggle("faulty", fault !== undefined);
+    const { index, member, lastVoteHeight, participation } = health;
+    row.classList.toggle("faulty", isFaulty(health));
     row.title = `Transport key ${member.transport_key}`;
     setCells(row, [
       index,
@@ -61,9 +61,21 @@ export function renderMemberTable(members: readonly MemberHealth[], chainView: C
   });
 }
 
-function summarizeMembers(memberCount: number, faultyCount: number, chainView: ChainView): string {
+function isFaulty({ fault }: Pick<MemberHealth, "fault">): boolean {
+  return fault !== undefined && fault !== ABSENCE_FROM_BITMAPS;
+}
+
+function summarizeMembers(
+  members: readonly MemberHealth[],
+  faultyCount: number,
+  chainView: ChainView,
+): string {
+  const memberCount = members.length;
+  const absentCount = members.filter(({ fault }) => fault === ABSENCE_FROM_BITMAPS).length;
   if (memberCount === 0) return "no list available";
   if (chainView === "unobserved") return `${memberCount}, whose state this server cannot report`;
+  if (faultyCount === 0 && absentCount > 0)
+    return `${absentCount} of ${memberCount} in no recent certificate: distant or stopped`;
   if (faultyCount === 0) return `${memberCount}, no fault known`;
   if (chainView === "genesis") return `${faultyCount} of ${memberCount} did not answer a probe`;
   return `${chainView === "stalled" ? "at least " : ""}${faultyCount} of ${memberCount} not signing`;
@@ -86,7 +98,7 @@ function matchesFilter(
   filter: string,
 ): boolean {
   if (/^\d{1,3}$/.test(filter)) return index === Number(filter);
-  if (filter === "not signing") return fault !== undefined;
+  if (filter === "not signing") return isFaulty({ fault });
   const { address, transport_key, version, dealing } = member;
   if (` ${state.toLowerCase()}`.includes(` ${filter}`)) return true;
   return [address, transport_key, version, dealing].join(" ").toLowerCase().includes(filter);

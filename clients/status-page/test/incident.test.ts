@@ -293,21 +293,20 @@ test("blames no member for votes that went to other collectors", async (context)
   assert.deepEqual(await readFaults(page), ["8 host-8:7400 Unreachable"]);
 });
 
-test("names absent members from the epoch document, within their epoch only", async (context) => {
+test("names the members that no bitmap has without blaming them, within their epoch only", async (context) => {
   const documents = {
     "v1/epochs/0": createMemberList(),
     "v1/epochs/1": createMemberList({ 9: { address: "joiner:7400" } }, 1),
   };
   const server = new PageServer({ chain: smallChain, documents });
   const page = await server.openPage(context);
-  await waitForText(page, "#member-summary", "2 of 10 not signing");
-  assert.deepEqual(
-    await readFaults(page),
-    [8, 9].map((index) => `${index} host-${index}:7400 Absent for 20+ heights`),
-  );
+  await waitForText(page, "#member-summary", "2 of 10 in no recent certificate");
+  const absentRows = page.locator("#members tr", { hasText: "In none of 20 certificates" });
+  assert.deepEqual(await absentRows.locator("td:first-child").allTextContents(), ["8", "9"]);
+  assert.deepEqual(await readFaults(page), []);
   await server.advanceToHeight(page, 101);
   await waitForText(page, "#members", "joiner:7400");
-  assert.deepEqual(await readFaults(page), []);
+  assert.equal(await absentRows.count(), 0);
 });
 
 test("lets no partitioned validator blame members or deny a height", async (context) => {

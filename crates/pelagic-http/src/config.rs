@@ -36,6 +36,8 @@ pub struct ServerConfig {
     pub tls: Option<TlsAcceptor>,
     /// Connections beyond this count, subscribers included, get a 503, except from `/healthz` and `/metrics`.
     pub max_connections: usize,
+    /// How many of those may await their answer at once. A monitor's request must arrive before as many others connect.
+    pub max_excess_connections: NonZeroUsize,
     /// Connections beyond this count from one IPv4 address or IPv6 /64 get a 429.
     pub max_connections_per_address: usize,
     /// The sustained request rate of one address. It may burst to one second's worth.
@@ -82,6 +84,7 @@ impl ServerConfig {
             niceness_increment: 0,
             tls: None,
             max_connections: 19_000,
+            max_excess_connections: const { NonZeroUsize::new(32).unwrap() },
             max_connections_per_address: 256,
             requests_per_second_per_address: const { NonZeroU32::new(500).unwrap() },
             allowed_networks: None,

@@ -91,6 +91,7 @@ impl ApiError {
     }
 
     /// Returns the whole HTTP response, for a connection that closes after it.
+    #[cfg_attr(not(feature = "https"), expect(dead_code, reason = "only a TLS handshake ends with one"))]
     pub(crate) fn encode_closing_response(self) -> Vec<u8> {
         let body = self.encode_body();
         let mut response = self.into_response();

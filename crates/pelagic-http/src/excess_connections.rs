@@ -1,6 +1,7 @@
 //! Connections beyond a limit. Each gets one response: a refusal, or the answer to a full server's monitor.
 //! A server whose request threads all hang counts as full.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, TcpStream};
@@ -23,8 +24,8 @@ use crate::routes::{build_error_response, requires_readiness, route_operational,
 use crate::socket::ResponseSocket;
 use crate::state::State;
 
-/// How many connections beyond each limit may stay open at once.
-const MAX_EXCESS_CONNECTIONS: usize = 32;
+/// How many connections beyond the limit of their address may stay open at once.
+const MAX_OVER_ADDRESS_LIMIT_COUNT: usize = 32;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Above the 3 s that a validator's health check may take.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,14 +54,17 @@ impl ExcessConnections {
         address: IpAddr,
         refusal: ApiError,
     ) {
-        let connections =
-            if is_server_full(&refusal) { &mut self.over_server_limit } else { &mut self.over_address_limit };
-        if connections.len() >= MAX_EXCESS_CONNECTIONS {
+        let (connections, max_count) = if is_server_full(&refusal) {
+            (&mut self.over_server_limit, state.config.max_excess_connections.get())
+        } else {
+            (&mut self.over_address_limit, MAX_OVER_ADDRESS_LIMIT_COUNT)
+        };
+        if connections.len() >= max_count {
             // In a burst, the requests of the accepted connections are still unread.
             tokio::task::yield_now().await;
         }
         connections.retain(|connection| !connection.task.is_finished());
-        if connections.len() >= MAX_EXCESS_CONNECTIONS {
+        if connections.len() >= max_count {
             let ExcessConnection { close_sender, task, .. } =
                 connections.remove(select_eviction_index(connections));
             drop(close_sender);
@@ -85,10 +89,11 @@ impl ExcessConnections {
 
 /// Selects the oldest connection of the address that has the most, and one without a request if possible.
 fn select_eviction_index(connections: &[ExcessConnection]) -> usize {
+    let mut counts = HashMap::<IpAddr, usize>::with_capacity(connections.len());
+    connections.iter().for_each(|connection| *counts.entry(connection.address_key).or_default() += 1);
     let compute_rank = |&index: &usize| {
         let ExcessConnection { address_key, has_request, .. } = &connections[index];
-        let connection_count = connections.iter().filter(|other| other.address_key == *address_key).count();
-        (connection_count, !has_request.load(Ordering::Relaxed))
+        (counts[address_key], !has_request.load(Ordering::Relaxed))
     };
     (0..connections.len()).rev().max_by_key(compute_rank).expect("`connections` is not empty")
 }
@@ -136,14 +141,11 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .serve_connection(TokioIo::new(&mut socket), service);
-    let is_evicted = tokio::select! {
+    // An evicted connection gets no status: its unread request may be that of an `EventSource`, which would end for good.
+    tokio::select! {
         biased;
-        _ = timeout(RESPONSE_TIMEOUT, connection) => false,
-        _ = close_receiver => true,
-    };
-    if is_evicted && !has_request.load(Ordering::Relaxed) {
-        // Its unread request resets the connection, so the client may lose the response.
-        socket.into_connection()?.send_bytes(&refusal.clone().encode_closing_response())?;
+        _ = timeout(RESPONSE_TIMEOUT, connection) => {}
+        _ = close_receiver => {}
     }
     Ok(())
 }

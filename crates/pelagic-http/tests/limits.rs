@@ -228,3 +228,13 @@ fn range_over_http_1_0_has_a_length_or_fails() {
     );
     assert!(fetch_range(1000).starts_with("HTTP/1.0 503"));
 }
+
+#[test]
+fn evicted_connection_gets_no_status() {
+    let origin = start_origin(|config| config.max_connections = 0);
+    for mut socket in [(); 100].map(|()| TcpStream::connect(origin.server.get_local_address()).unwrap()) {
+        let mut response = String::new();
+        socket.read_to_string(&mut response).unwrap();
+        assert_eq!(response, "", "a status would end an `EventSource` whose request is on its way");
+    }
+}

@@ -28,7 +28,7 @@ pub struct QueueLimits {
 /// The nonces for which a server has been asked.
 pub struct ChallengeQueue {
     limits: QueueLimits,
-    /// The nonces of the next batch, and their lowest hop count.
+    /// The nonces of the next batch, and its hop count.
     pending: (BTreeSet<Nonce>, u8),
     /// Oldest first.
     batches: VecDeque<Batch>,
@@ -52,16 +52,17 @@ impl ChallengeQueue {
     /// Returns the proofs that exist for the nonces of `request`, and queues the nonces that are new.
     pub fn handle_request(&mut self, request: &ProgressRequest) -> Vec<FreshnessProof> {
         let mut proofs = Vec::new();
+        let hop_count = request.hop_count.saturating_add(1);
         for nonce in &request.nonces {
-            match self
-                .batches
-                .iter()
-                .find_map(|batch| Some((batch, batch.levels[0].binary_search(nonce).ok()?)))
-            {
-                Some((batch, index)) => proofs.extend(batch.derive_proof(index)),
-                None if request.hop_count <= MAX_HOP_COUNT && self.pending.0.len() < MAX_BATCH_SIZE => {
-                    self.pending.0.insert(*nonce);
-                    self.pending.1 = self.pending.1.min(request.hop_count);
+            let mut batches = self.batches.iter_mut();
+            match batches.find_map(|batch| Some((batch.levels[0].binary_search(nonce).ok()?, batch))) {
+                Some((index, batch)) => {
+                    batch.hop_count = batch.hop_count.min(hop_count);
+                    proofs.extend(batch.derive_proof(index));
+                }
+                None if request.hop_count <= MAX_HOP_COUNT => {
+                    self.pending.0.extend((self.pending.0.len() < MAX_BATCH_SIZE).then_some(*nonce));
+                    self.pending.1 = self.pending.1.min(hop_count);
                 }
                 None => {}
             }
@@ -77,16 +78,18 @@ impl ChallengeQueue {
             && self.batches.back().is_none_or(|batch| now >= batch.created_at + self.limits.batch_interval)
         {
             let (nonces, hop_count) = std::mem::replace(&mut self.pending, (BTreeSet::new(), u8::MAX));
-            self.batches.push_back(Batch::new(nonces, hop_count + 1, now));
+            self.batches.push_back(Batch::new(nonces, hop_count, now));
             while self.batches.iter().map(|batch| batch.levels[0].len()).sum::<usize>()
                 > MAX_RETAINED_NONCE_COUNT
             {
                 self.batches.pop_front();
             }
         }
+        // Roots beyond the hop limit can fill the queue. The hop count of a pending nonce then gets them their proofs.
+        let hop_count = self.iterate_open_batches().map(|batch| batch.hop_count.min(self.pending.1)).min();
         ProgressRequest {
             nonces: self.iterate_open_batches().map(Batch::get_root).collect(),
-            hop_count: self.iterate_open_batches().map(|batch| batch.hop_count).min().unwrap_or(0),
+            hop_count: hop_count.unwrap_or(0),
         }
     }
 
@@ -221,6 +224,50 @@ mod tests {
             queue.handle_request(&create_request(0, hop_count));
             assert_eq!(queue.poll_request(Instant::now()).nonces.len(), expected_count);
         }
+    }
+
+    /// Each of `queues` passes its roots to the next, and the last one to a committee. Returns the next time.
+    fn poll_tiers(queues: &mut [ChallengeQueue], now: Instant) -> Instant {
+        for index in 0..queues.len() {
+            let request = queues[index].poll_request(now);
+            let proofs = match queues.get_mut(index + 1) {
+                Some(upstream) => upstream.handle_request(&request),
+                None if request.hop_count > MAX_HOP_COUNT => Vec::new(),
+                None => request.nonces.iter().map(|root| create_proof(*root, 0)).collect(),
+            };
+            proofs.iter().for_each(|proof| queues[index].record_proof(proof));
+        }
+        now + LIMITS.batch_interval
+    }
+
+    #[test]
+    fn nonces_near_the_hop_limit_block_no_other_in_any_tier() {
+        for hop_count in MAX_HOP_COUNT - 3..=MAX_HOP_COUNT {
+            let (mut queues, mut now) = ([(); 3].map(|()| ChallengeQueue::new(LIMITS)), Instant::now());
+            for index in 1..=4 {
+                queues[0].handle_request(&create_request(index, hop_count));
+                now = poll_tiers(&mut queues, now);
+            }
+            let has_proof = (0..10).any(|_| {
+                now = poll_tiers(&mut queues, now);
+                !queues[0].handle_request(&create_request(0, 1)).is_empty()
+            });
+            assert!(has_proof, "after nonces of hop_count {hop_count}");
+        }
+    }
+
+    #[test]
+    fn cycle_of_queues_stops_passing_a_nonce_on() {
+        let (mut queues, start) = ([(); 2].map(|()| ChallengeQueue::new(LIMITS)), Instant::now());
+        queues[0].handle_request(&create_request(0, 0));
+        let has_ended = (0..1200).any(|second| {
+            [0, 1].map(|index| {
+                let request = queues[index].poll_request(start + Duration::from_secs(second));
+                queues[1 - index].handle_request(&request);
+                request.nonces.len()
+            }) == [0, 0]
+        });
+        assert!(has_ended, "G3");
     }
 
     #[test]

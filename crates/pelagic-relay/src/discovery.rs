@@ -25,7 +25,11 @@ pub(crate) const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
 /// How long a new upstream may take to become live.
 const TRIAL_DURATION: Duration = Duration::from_secs(3);
-/// The time between two requests for the client URLs within an epoch: after a success, and after a failure.
+/// While upstreams download missed heights, another is tried this often. So a slow one cannot keep a fast one out.
+const HEDGE_INTERVAL: Duration = Duration::from_secs(10);
+/// A node lists only its connected peers, so an answer with fewer URLs may be partial.
+const MIN_COMPLETE_COUNT: usize = SAMPLE_SIZE / 2;
+/// The time between two requests for the client URLs within an epoch: after a complete answer, and after any other.
 const REFRESH_INTERVALS: (Duration, Duration) = (Duration::from_secs(600), Duration::from_secs(10));
 /// Limits both downloads of one refresh together.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,12 +44,20 @@ pub(crate) struct Discovery {
     target_count: usize,
     path: PathBuf,
     candidates: Mutex<Candidates>,
+    last_addition_time: Mutex<Instant>,
 }
 
-/// URLs that members of `epoch` have signed.
+/// URLs that members of `epoch` have signed, and earlier ones if those are few.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Candidates {
     epoch: u64,
+    urls: BTreeSet<String>,
+}
+
+/// An upstream's last answer that was verified. The same one needs no further download of the epoch's document.
+struct Listing {
+    epoch: u64,
+    time: Instant,
     urls: BTreeSet<String>,
 }
 
@@ -59,6 +71,8 @@ struct Member {
 enum Health {
     Live,
     OnTrial,
+    /// It downloads missed heights, or has just done so. A page fails once it stops progressing.
+    Downloading,
     Failed,
 }
 
@@ -69,17 +83,40 @@ enum Change {
 }
 
 /// Returns the next step toward `target_count` live upstreams. Each of `upstreams` says whether it was discovered.
-fn decide_change(upstreams: &[(UpstreamId, bool, Health)], target_count: usize) -> Option<Change> {
+fn decide_change(
+    upstreams: &[(UpstreamId, bool, Health)],
+    target_count: usize,
+    is_hedge_due: bool,
+) -> Option<Change> {
     let count_upstreams = |expected| upstreams.iter().filter(|(.., health)| *health == expected).count();
-    let has_surplus = count_upstreams(Health::Live) > target_count;
-    let mut discovered = upstreams.iter().filter(|(_, is_discovered, _)| *is_discovered);
-    match discovered
-        .clone()
-        .find(|(.., health)| *health == Health::Failed)
-        .or(discovered.next_back().filter(|_| has_surplus))
-    {
+    let [live_count, trial_count, download_count] =
+        [Health::Live, Health::OnTrial, Health::Downloading].map(count_upstreams);
+    let find_newest = |is_removable: &dyn Fn(Health) -> bool| {
+        upstreams.iter().rfind(|(_, is_discovered, health)| *is_discovered && is_removable(*health))
+    };
+    let removal = find_newest(&|health| health == Health::Failed)
+        .or(find_newest(&|health| {
+            health == Health::Downloading && live_count + download_count > target_count
+        }))
+        .or(find_newest(&|_| live_count > target_count));
+    let counted_download_count = download_count.saturating_sub(is_hedge_due.into());
+    match removal {
         Some((id, ..)) => Some(Change::Remove(*id)),
-        None => (upstreams.len() - count_upstreams(Health::Failed) < target_count).then_some(Change::Add),
+        None => (live_count + trial_count + counted_download_count < target_count).then_some(Change::Add),
+    }
+}
+
+impl Candidates {
+    /// A new epoch's URLs replace the earlier ones, but a partial answer only as many as it has.
+    fn add_urls(&mut self, epoch: u64, urls: Vec<String>) {
+        if epoch > self.epoch {
+            let kept_count = self.urls.len().min(MIN_COMPLETE_COUNT).saturating_sub(urls.len());
+            let unlisted = std::mem::take(&mut self.urls).into_iter().filter(|url| !urls.contains(url));
+            (self.epoch, self.urls) =
+                (epoch, BTreeSet::from_iter(fastrand::choose_multiple(unlisted, kept_count)));
+        }
+        let free_count = MAX_CANDIDATE_COUNT.saturating_sub(self.urls.len());
+        self.urls.extend(urls.into_iter().take(free_count));
     }
 }
 
@@ -88,24 +125,31 @@ impl Discovery {
     pub(crate) fn open(data_directory: &Path, target_count: usize) -> Self {
         let path = data_directory.join(CANDIDATES_FILE);
         let candidates = std::fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        Self { target_count, path, candidates: Mutex::new(candidates.unwrap_or_default()) }
+        Self {
+            target_count,
+            path,
+            candidates: Mutex::new(candidates.unwrap_or_default()),
+            last_addition_time: Mutex::new(Instant::now()),
+        }
     }
 
     /// Removes the discovered upstreams that have failed or are surplus. Returns a new one, if one is needed.
     pub(crate) fn update_upstreams(&self, store: &Store, now: Instant) -> Option<Arc<Upstream>> {
         let describe_upstream = |upstream: &Arc<Upstream>| {
+            let is_downloading = upstream.trial_start.lock().is_none_or(|start| now < start + TRIAL_DURATION);
             let health = match store.freshness.lock().is_live_within(upstream.id, MAX_LIVE_AGE, now) {
                 true => Health::Live,
-                false if now < upstream.added_at + TRIAL_DURATION && !upstream.has_failed() => {
-                    Health::OnTrial
-                }
+                false if upstream.has_failed() => Health::Failed,
+                false if now < upstream.added_at + TRIAL_DURATION => Health::OnTrial,
+                false if is_downloading => Health::Downloading,
                 false => Health::Failed,
             };
             (upstream.id, upstream.is_discovered, health)
         };
         let upstreams = store.upstreams.list_upstreams();
         let mut descriptions = Vec::from_iter(upstreams.iter().map(describe_upstream));
-        while let Change::Remove(id) = decide_change(&descriptions, self.target_count)? {
+        let is_hedge_due = now >= *self.last_addition_time.lock() + HEDGE_INTERVAL;
+        while let Change::Remove(id) = decide_change(&descriptions, self.target_count, is_hedge_due)? {
             descriptions.retain(|(other, ..)| *other != id);
             store.upstreams.remove_upstream(id);
             store.freshness.lock().remove_upstream(id);
@@ -116,23 +160,31 @@ impl Discovery {
             upstreams.iter().all(|upstream| upstream.endpoint.to_string() != endpoint.to_string())
         };
         let endpoint = fastrand::choice(Vec::from_iter(endpoints.filter(is_unused)))?;
+        *self.last_addition_time.lock() = now;
         Some(store.upstreams.add_upstream(endpoint, true))
     }
 
     /// Learns the client URLs that `upstream` knows, in each epoch and at intervals.
     pub(crate) async fn collect_candidates(&self, store: &Store, upstream: &Upstream) -> Infallible {
-        let mut next_refresh = None;
+        let (mut next_refresh, mut last_listing) = (None, None);
         loop {
             let final_height = store.freshness.lock().get_final_height();
             if let Some(epoch) =
                 final_height.and_then(|height| store.history.get_anchor().compute_epoch(height))
                 && upstream.is_connected()
+                && upstream.trial_start.lock().is_some()
                 && next_refresh
                     .is_none_or(|(known_epoch, time)| epoch != known_epoch || Instant::now() >= time)
             {
-                let urls = timeout(REFRESH_TIMEOUT, fetch_verified_urls(store, upstream, epoch)).await;
+                last_listing.take_if(|listing: &mut Listing| {
+                    listing.epoch != epoch || listing.time.elapsed() > REFRESH_INTERVALS.0
+                });
+                let urls =
+                    timeout(REFRESH_TIMEOUT, fetch_verified_urls(store, upstream, epoch, &mut last_listing))
+                        .await;
                 let urls = urls.ok().flatten().unwrap_or_default();
-                let interval = if urls.is_empty() { REFRESH_INTERVALS.1 } else { REFRESH_INTERVALS.0 };
+                let interval =
+                    if urls.len() < MIN_COMPLETE_COUNT { REFRESH_INTERVALS.1 } else { REFRESH_INTERVALS.0 };
                 next_refresh = Some((epoch, Instant::now() + interval));
                 self.record_candidates(epoch, urls).await;
             }
@@ -147,11 +199,7 @@ impl Discovery {
             if urls.is_empty() || epoch < candidates.epoch {
                 return;
             }
-            if epoch > candidates.epoch {
-                *candidates = Candidates { epoch, urls: BTreeSet::new() };
-            }
-            let free_count = MAX_CANDIDATE_COUNT.saturating_sub(candidates.urls.len());
-            candidates.urls.extend(urls.into_iter().take(free_count));
+            candidates.add_urls(epoch, urls);
             serde_json::to_vec(&*candidates).expect("strings and integers serialize")
         };
         // Two writers would share a temporary file.
@@ -168,10 +216,20 @@ impl Discovery {
 }
 
 /// Returns a sample of the URLs of `upstream` that members of the certified committee of `epoch` have signed.
-async fn fetch_verified_urls(store: &Store, upstream: &Upstream, epoch: u64) -> Option<Vec<String>> {
+async fn fetch_verified_urls(
+    store: &Store,
+    upstream: &Upstream,
+    epoch: u64,
+    last_listing: &mut Option<Listing>,
+) -> Option<Vec<String>> {
     let document = upstream.endpoint.fetch_json(CLIENT_URLS_PATH, REFRESH_TIMEOUT).await.ok()?;
     let mut urls =
         ClientUrls::deserialize(document).ok().filter(|urls| !urls.client_urls.is_empty())?.client_urls;
+    let listing =
+        Listing { epoch, time: Instant::now(), urls: urls.iter().map(|url| url.url.clone()).collect() };
+    if last_listing.as_ref().is_some_and(|last| last.urls == listing.urls) {
+        return None;
+    }
     let document =
         upstream.endpoint.fetch_json(&format!("/v1/epochs/{epoch}"), REFRESH_TIMEOUT).await.ok()?;
     let history = Arc::clone(&store.history);
@@ -190,12 +248,14 @@ async fn fetch_verified_urls(store: &Store, upstream: &Upstream, epoch: u64) -> 
         };
         Some(signed.take(SAMPLE_SIZE).filter(is_valid).map(|(_, url)| url.url).collect())
     };
-    spawn_blocking(verify_urls).await.ok()?
+    let verified = spawn_blocking(verify_urls).await.ok()??;
+    *last_listing = Some(listing);
+    Some(verified)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Health::{Failed, Live, OnTrial};
+    use super::Health::{Downloading, Failed, Live, OnTrial};
     use super::*;
 
     #[test]
@@ -210,10 +270,41 @@ mod tests {
             (&[Live, Live], &[OnTrial], None),
             (&[Live, Failed], &[Live, Live], Some(Change::Remove(3))),
         ] {
-            let upstreams = configured.iter().chain(discovered).enumerate();
-            let upstreams =
-                Vec::from_iter(upstreams.map(|(id, health)| (id, id >= configured.len(), *health)));
-            assert_eq!(decide_change(&upstreams, 2), expected);
+            for is_hedge_due in [false, true] {
+                assert_eq!(
+                    decide_change(&describe_upstreams(configured, discovered), 2, is_hedge_due),
+                    expected
+                );
+            }
         }
+    }
+
+    #[test]
+    fn keeps_downloading_upstreams_until_another_is_live() {
+        for (discovered, is_hedge_due, expected) in [
+            (&[Downloading, Downloading][..], false, None),
+            (&[Downloading, Downloading], true, Some(Change::Add)),
+            (&[Downloading, Downloading, OnTrial], true, None),
+            (&[Downloading, Downloading, Downloading], false, Some(Change::Remove(3))),
+            (&[Downloading, Downloading, Live], false, Some(Change::Remove(2))),
+            (&[Downloading], false, Some(Change::Add)),
+        ] {
+            assert_eq!(decide_change(&describe_upstreams(&[Failed], discovered), 2, is_hedge_due), expected);
+        }
+    }
+
+    #[test]
+    fn partial_answer_of_a_new_epoch_keeps_the_earlier_candidates() {
+        let (mut candidates, list_urls) =
+            (Candidates::default(), |text: &str| text.chars().map(String::from).collect::<Vec<_>>());
+        for (epoch, urls, expected) in [(1, "abcd", "abcd"), (2, "a", "abcd"), (3, "abce", "abce")] {
+            candidates.add_urls(epoch, list_urls(urls));
+            assert_eq!(candidates.urls, BTreeSet::from_iter(list_urls(expected)));
+        }
+    }
+
+    fn describe_upstreams(configured: &[Health], discovered: &[Health]) -> Vec<(UpstreamId, bool, Health)> {
+        let upstreams = configured.iter().chain(discovered).enumerate();
+        upstreams.map(|(id, health)| (id, id >= configured.len(), *health)).collect()
     }
 }

@@ -63,7 +63,7 @@ async fn follow_connection(
         tracing::info!(upstream = %upstream.endpoint, "following a discovered validator");
     }
     if let Some(latest) = latest {
-        catch_up_in_order(store, source, latest).await?;
+        catch_up_in_order(store, upstream, source, latest).await?;
     }
     tokio::select! {
         result = store_stream(store, upstream) => result,
@@ -89,7 +89,7 @@ async fn fetch_undelivered_heights(
         let has_undelivered_height =
             store.freshness.lock().has_undelivered_height(upstream.id, Instant::now());
         if has_undelivered_height && let Ok(latest) = upstream.client.get_latest().await {
-            catch_up_in_order(store, source, latest).await?;
+            catch_up_in_order(store, upstream, source, latest).await?;
         }
     }
 }
@@ -97,14 +97,16 @@ async fn fetch_undelivered_heights(
 /// Stores the missed heights in order, alongside the other upstreams, and then `latest`.
 async fn catch_up_in_order(
     store: &Store,
+    upstream: &Upstream,
     source: &PageSource<'_>,
     latest: FinalCertificate,
 ) -> Result<(), HistoryError> {
-    let latest_height = latest.body.height;
+    let (latest_height, mut download) = (latest.body.height, None);
     while let from = get_next_height(store)
         && let Some(1..=MAX_IN_ORDER_GAP) = latest_height.checked_sub(from)
         && let Some(page) = split_pages(from, latest_height - 1).next()
     {
+        download.get_or_insert_with(|| upstream.start_download());
         if !source.claim_page(&page) {
             tokio::time::sleep(CLAIM_POLL_INTERVAL).await;
             continue;

@@ -16,6 +16,9 @@ const FIXED_DESCRIPTOR_COUNT: usize = 144;
 const DESCRIPTORS_PER_THREAD: usize = 6;
 /// For the stream, and concurrent pages, polls and documents.
 const DESCRIPTORS_PER_UPSTREAM: usize = 16;
+/// The most descriptors for further refusals of a full relay, and the inverse of their default share.
+const MAX_EXTRA_REFUSAL_COUNT: usize = 992;
+const REFUSAL_DIVISOR: usize = 16;
 const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
 
 /// The settings of a relay.
@@ -128,7 +131,8 @@ impl RelayOptions {
             .saturating_sub(FIXED_DESCRIPTOR_COUNT)
             .saturating_sub(DESCRIPTORS_PER_UPSTREAM.saturating_mul(upstream_count))
             .saturating_sub(DESCRIPTORS_PER_THREAD.saturating_mul(thread_count.get()));
-        let max_connections = self.max_connections.map_or(capacity.max(1), NonZeroUsize::get);
+        let default_count = capacity - MAX_EXTRA_REFUSAL_COUNT.min(capacity / REFUSAL_DIVISOR);
+        let max_connections = self.max_connections.map_or(default_count.max(1), NonZeroUsize::get);
         if max_connections > capacity {
             return Err(RelayError::TooFewDescriptors { max_connections, descriptor_limit });
         }
@@ -138,6 +142,9 @@ impl RelayOptions {
         Ok(ServerConfig {
             tls: tls.transpose().map_err(RelayError::Start)?,
             max_connections,
+            max_excess_connections: defaults
+                .max_excess_connections
+                .saturating_add(MAX_EXTRA_REFUSAL_COUNT.min(capacity - max_connections)),
             max_connections_per_address: self
                 .max_connections_per_address
                 .map_or(defaults.max_connections_per_address, NonZeroUsize::get),

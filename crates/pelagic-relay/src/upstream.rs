@@ -25,9 +25,14 @@ pub(crate) struct Upstream {
     pub(crate) document_endpoint: Endpoint,
     /// Whether the last attempt to follow it has worked so far. It is `None` before the first result.
     is_connected: Mutex<Option<bool>>,
+    /// When it last ended a download of missed heights, or else when it was added. It is `None` during one.
+    pub(crate) trial_start: Mutex<Option<Instant>>,
     /// Its answer to the last status request.
     pub(crate) status: Mutex<Option<Arc<UpstreamStatus>>>,
 }
+
+/// Marks a download of missed heights, during which an upstream cannot be live.
+pub(crate) struct DownloadGuard<'a>(&'a Upstream);
 
 pub(crate) struct Upstreams {
     anchor: TrustAnchor,
@@ -37,7 +42,18 @@ pub(crate) struct Upstreams {
     pub(crate) invalid_response_count: AtomicU64,
 }
 
+impl Drop for DownloadGuard<'_> {
+    fn drop(&mut self) {
+        *self.0.trial_start.lock() = Some(Instant::now());
+    }
+}
+
 impl Upstream {
+    pub(crate) fn start_download(&self) -> DownloadGuard<'_> {
+        *self.trial_start.lock() = None;
+        DownloadGuard(self)
+    }
+
     pub(crate) fn is_connected(&self) -> bool {
         *self.is_connected.lock() == Some(true)
     }
@@ -76,6 +92,7 @@ impl Upstreams {
             document_endpoint: endpoint.clone_with_new_pool(),
             endpoint,
             is_connected: Mutex::default(),
+            trial_start: Mutex::new(Some(Instant::now())),
             status: Mutex::default(),
         });
         self.list.lock().push(Arc::clone(&upstream));

@@ -44,10 +44,19 @@ fn build_epoch(indices: std::ops::Range<u8>) -> (Value, [u8; 32]) {
 
 /// Starts an upstream of a chain with the members 0 to 5, which serves `epoch` and `client_urls`.
 fn start_upstream(epoch: Value, client_urls: Vec<SignedClientUrl>) -> MockServer {
-    let (mut chain, urls) = (CHAIN.clone(), json!(ClientUrls { client_urls }).to_string());
+    start_changing_upstream(epoch, move || client_urls.clone())
+}
+
+fn start_changing_upstream(
+    epoch: Value,
+    list_urls: impl Fn() -> Vec<SignedClientUrl> + Send + Sync + 'static,
+) -> MockServer {
+    let mut chain = CHAIN.clone();
     chain.committee_root = build_epoch(0..6).1;
     MockServer::start(move |target| match target {
-        CLIENT_URLS_PATH => MockResponse::from_body(&urls),
+        CLIENT_URLS_PATH => {
+            MockResponse::from_body(json!(ClientUrls { client_urls: list_urls() }).to_string())
+        }
         "/v1/epochs/0" => MockResponse::from_body(epoch.to_string()),
         _ if target.starts_with(PROGRESS_PATH) => build_progress_response(target, 1),
         _ if target.contains("stream") => build_idle_stream(),
@@ -92,4 +101,40 @@ fn connects_only_on_request_and_only_to_urls_that_a_certified_member_has_signed(
         RunningRelay::start_with(&RelayOptions { discover_validators: NonZeroUsize::new(10), ..options });
     wait_until(|| vouched_count.load(Ordering::Relaxed) > 20);
     assert_eq!(other_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn asks_again_after_a_partial_list() {
+    let [(first, first_count), (second, second_count)] = [(); 2].map(|()| start_counting_server());
+    let urls = [(&first, 0), (&second, 1)]
+        .map(|(server, index)| sign_url(CHAIN.anchor.get_chain_id(), &server.url, index, index));
+    let listing = start_changing_upstream(build_epoch(0..6).0, move || {
+        urls[..=first_count.load(Ordering::Relaxed).min(1)].to_vec()
+    });
+    let directory = TempDir::new().unwrap();
+    let options = build_options(directory.path(), &[&listing.url]);
+    let _relay =
+        RunningRelay::start_with(&RelayOptions { discover_validators: NonZeroUsize::new(3), ..options });
+    wait_until(|| second_count.load(Ordering::Relaxed) > 0);
+}
+
+#[test]
+fn keeps_a_discovered_upstream_whose_page_outlasts_its_trial() {
+    let page: Vec<u8> =
+        CHAIN.sign_range(1..=99).iter().flat_map(|certificate| certificate.encode()).collect();
+    let slow = MockServer::start(move |target| match target {
+        _ if target.starts_with(PROGRESS_PATH) => build_progress_response(target, 100),
+        _ if target.contains("stream") => build_idle_stream(),
+        _ if target.contains("limit=") => {
+            MockResponse::from_body(&page).send_in_parts(page.len() / 20, Duration::from_millis(250))
+        }
+        _ => MockResponse::from_body(CHAIN.sign_height(100).encode()),
+    });
+    let (stopped, directory) = (start_counting_server().0, TempDir::new().unwrap());
+    let candidates = json!({"epoch": 0, "urls": [slow.url], "scope": "loopback"});
+    std::fs::write(directory.path().join("validators-v1.json"), candidates.to_string()).unwrap();
+    let options = build_options(directory.path(), &[&stopped.url]);
+    let relay =
+        RunningRelay::start_with(&RelayOptions { discover_validators: NonZeroUsize::new(1), ..options });
+    wait_until(|| relay.fetch_latest_height() == 100);
 }

@@ -122,6 +122,28 @@ fn limits_request_headers() {
 }
 
 #[test]
+fn full_relay_answers_a_monitor_whose_request_trails_many_connections() {
+    use std::io::{Read, Write};
+
+    let (origin, directory) = (start_origin(1), TempDir::new().unwrap());
+    let options = build_options(directory.path(), &[&origin.url]);
+    let relay = RunningRelay::start_with(&RelayOptions { max_connections: 1.try_into().ok(), ..options });
+    let connect_socket = || std::net::TcpStream::connect(relay.url.trim_start_matches("http://")).unwrap();
+    let _admitted_socket = connect_socket();
+    // An attempt also fails if this thread is suspended for the 500 ms that a request may take.
+    wait_until(|| {
+        let mut monitor = connect_socket();
+        let _idle_sockets = [(); 100].map(|()| connect_socket());
+        relay.fetch_path("/readyz").assert_error(503, "too_many_connections");
+        let mut response = String::new();
+        let _ = monitor
+            .write_all(b"GET /healthz HTTP/1.1\r\n\r\n")
+            .and_then(|()| monitor.read_to_string(&mut response));
+        response.starts_with("HTTP/1.1 200")
+    });
+}
+
+#[test]
 fn streams_through_two_tiers_from_an_empty_chain() {
     let (origin, directory) = (Origin::start_validator(&CHAIN).0, TempDir::new().unwrap());
     let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);
