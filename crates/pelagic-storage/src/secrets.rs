@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - The erasure record lists a secret before its erasure starts, so the next start completes that erasure.
-//! - It revokes its retained floor before a share at or above that floor is stored.
+//! - It retains a floor only once that is stored, and revokes it before a share at or above it is stored.
 //! - No repair follows an erasure: one lock serializes all access.
 //! - Once the secrets are open, no failure of the vault reaches the node as an error.
 
@@ -148,13 +148,12 @@ impl SecretDirectory {
 
     pub(crate) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let mut state = self.state.lock();
-        if let Some(erasures) = &mut *self.erasures.lock() {
-            erasures.remove_secret(name, content)?;
-            erasures.record_floor(state.copies.keys().map(String::as_str).chain([name]))?;
-        }
+        self.erasures.lock().iter_mut().try_for_each(|erasures| erasures.remove_secret(name, content))?;
+        let is_share = matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }));
+        self.record_floor(&state, is_share.then_some(name))?;
         state.files.write_secret(name, content)?;
         state.copies.insert(name.into(), Zeroizing::new(content.to_vec()));
-        Ok(())
+        self.record_floor(&state, None)
     }
 
     pub(crate) fn has_erased_secret(&self, name: &str, content: &[u8]) -> bool {
@@ -236,6 +235,11 @@ impl SecretDirectory {
             }
         }
         Ok(())
+    }
+
+    fn record_floor(&self, state: &State, pending_share: Option<&str>) -> Result<(), FileError> {
+        let names = state.copies.keys().map(String::as_str).chain(pending_share);
+        self.erasures.lock().as_mut().map_or(Ok(()), |erasures| erasures.record_floor(names))
     }
 
     fn record_erasure(&self, state: &State, name: &str, content: &[u8]) -> Result<(), FileError> {

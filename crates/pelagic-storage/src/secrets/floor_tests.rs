@@ -67,6 +67,16 @@ fn floor_survives_a_deletion_only_until_a_share_at_or_above_it_is_stored() {
 }
 
 #[test]
+fn floor_whose_write_has_failed_is_not_restored() {
+    let root = tempfile::tempdir().unwrap();
+    let secrets = open_directory(root.path());
+    secrets.write_secret(&format_floor(1), &[2; 32]).unwrap();
+    fs::create_dir_all(root.path().join("data/secrets").join(format_floor(2)).join("obstacle")).unwrap();
+    secrets.write_secret(&format_floor(2), &[2; 32]).unwrap_err();
+    assert_eq!(restart_without_secrets(root.path()), [format_floor(1)]);
+}
+
+#[test]
 fn lost_share_does_not_undo_a_revocation() {
     let root = tempfile::tempdir().unwrap();
     let secrets = open_directory(root.path());
