@@ -14,8 +14,8 @@ use pelagic_types::store::Store;
 
 use super::completions::{CheckedCompletion, Exemption};
 
-/// The correct members of the new committee that keep each bundle, at least. So one corrupt file loses nothing.
-const MIN_CORRECT_HOLDER_COUNT: usize = 2;
+/// The least holder margin, so that one corrupt file loses nothing. Version 0.4.0 had it at every size.
+const MIN_HOLDER_MARGIN: usize = 2;
 
 /// Completions, with the digests that this validator has derived from them.
 #[derive(Clone)]
@@ -141,9 +141,15 @@ pub fn list_skipping_members(parameters: &CeremonyParameters) -> [BTreeSet<u16>;
     select_members([dealers.get_size(), receivers.get_size()], &leavers, &registered)
 }
 
+/// Returns how many members of a new committee of `size` keep each bundle beyond its `f`. At 64 members that is 16,
+/// which R3 leaves to an undivided ceremony of 63. It then grows slowly, since each holder downloads the part.
+fn compute_holder_margin(size: u16) -> usize {
+    usize::from((size / 4).min(15 + size / 64)).max(MIN_HOLDER_MARGIN)
+}
+
 /// Selects the `leavers`, and then the `registered` members in turn. Every quorum of the old committee has `f + 1`
-/// unselected members, which verify the part. Unless only leavers are selected, it has `f + 2` by the new committee's
-/// `f`, and those all stay.
+/// unselected members, which verify the part. Unless only leavers are selected, it has the new committee's `f` and
+/// holder margin, and those all stay.
 fn select_members(
     [old_size, new_size]: [u16; 2],
     leavers: &[u16],
@@ -152,10 +158,22 @@ fn select_members(
     let compute_fault_bound = |size: u16| usize::from(size - compute_quorum(size));
     let quorum = usize::from(compute_quorum(old_size));
     let max_count = quorum - (compute_fault_bound(old_size) + 1);
-    let holder_count = compute_fault_bound(new_size) + MIN_CORRECT_HOLDER_COUNT;
-    let staying_count = quorum.saturating_sub(holder_count).min(max_count).saturating_sub(leavers.len());
-    std::array::from_fn(|part| {
-        let staying = registered.iter().cycle().skip(part * staying_count).take(staying_count);
+    let [candidate_count, staying_count] =
+        [MIN_HOLDER_MARGIN, compute_holder_margin(new_size)].map(|margin| {
+            let holder_count = compute_fault_bound(new_size) + margin;
+            quorum.saturating_sub(holder_count).min(max_count).saturating_sub(leavers.len())
+        });
+    // Endorsements stay valid across an upgrade, so only members that version 0.4.0 selects are candidates.
+    let candidates: [Vec<usize>; PART_COUNT] = std::array::from_fn(|part| {
+        (0..registered.len()).cycle().skip(part * candidate_count).take(candidate_count).collect()
+    });
+    let mut skipped_counts = vec![0; registered.len()];
+    candidates.iter().flatten().for_each(|index| skipped_counts[*index] += 1);
+    candidates.map(|mut indices| {
+        // The ceremony may need every member, so those that skip the most parts become the further holders.
+        indices.sort_by_key(|index| skipped_counts[*index]);
+        indices.iter().skip(staying_count).for_each(|index| skipped_counts[*index] -= 1);
+        let staying = indices.iter().take(staying_count).map(|index| &registered[*index]);
         leavers.iter().chain(staying).copied().take(max_count).collect()
     })
 }
@@ -166,7 +184,7 @@ mod tests {
 
     /// Covers every step that a roster may take.
     #[test]
-    fn every_quorum_has_a_correct_verifier_and_two_correct_holders_that_stay() {
+    fn every_quorum_has_a_correct_verifier_and_the_margin_of_holders_that_stay() {
         for old_size in (4..=70u16).chain([400, 1000]) {
             let (quorum, churn_limit) = (usize::from(compute_quorum(old_size)), old_size.div_ceil(10));
             for (leaver_count, joiner_count) in
@@ -182,19 +200,36 @@ mod tests {
                     let staying_count = skipping.range(leaver_count..).count();
                     let holder_count = quorum - leavers.len() - staying_count;
                     let fault_bound = usize::from(new_size - compute_quorum(new_size));
-                    assert!(staying_count == 0 || holder_count >= fault_bound + 2, "P7: {inputs}");
+                    let min_count = fault_bound + compute_holder_margin(new_size);
+                    assert!(staying_count == 0 || holder_count >= min_count, "P7: {inputs}");
                 }
             }
         }
     }
 
     #[test]
-    fn member_of_a_quorum_skips_three_or_four_parts() {
-        for leaver_count in [0, 100] {
+    fn margin_of_a_divided_ceremony_starts_at_that_of_the_largest_undivided_one_and_grows() {
+        let undivided_margin = usize::from(2 * compute_quorum(63) - 63 - 63u16.div_ceil(10));
+        assert_eq!([4, 64, 400, 1000].map(compute_holder_margin), [2, undivided_margin, 21, 30]);
+    }
+
+    /// Version 0.4.0 selected the 100 leavers, and 232 members in turn.
+    #[test]
+    fn selects_only_members_that_version_0_4_selects() {
+        let (leavers, registered) = (Vec::from_iter(0..100), Vec::from_iter(100..667));
+        for (part, skipping) in select_members([1000, 1000], &leavers, &registered).iter().enumerate() {
+            let staying = registered.iter().cycle().skip(part * 232).take(232);
+            assert!(skipping.is_subset(&leavers.iter().chain(staying).copied().collect()), "part {part}");
+        }
+    }
+
+    #[test]
+    fn member_of_a_quorum_skips_at_least_three_parts_or_two_with_the_most_leavers() {
+        for (leaver_count, expected) in [(0, 3), (100, 2)] {
             let (leavers, registered) = (Vec::from_iter(0..leaver_count), Vec::from_iter(leaver_count..667));
             let skipping = select_members([1000, 1000], &leavers, &registered);
             let count_parts = |member| skipping.iter().filter(|members| members.contains(member)).count();
-            assert_eq!(BTreeSet::from_iter(registered.iter().map(count_parts)), [3, 4].into());
+            assert_eq!(registered.iter().map(count_parts).min(), Some(expected));
         }
     }
 }

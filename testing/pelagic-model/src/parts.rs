@@ -13,6 +13,8 @@ use crate::set::BitSet;
 const MEMBER_COUNT: u8 = 10;
 const FAULT_BOUND: u32 = 3;
 const QUORUM: u32 = 7;
+/// The correct holders that remain. One file fewer may be corrupt at once.
+const HOLDER_MARGIN: u32 = 3;
 
 /// Endorsing, keeping and restoring a part under `rules`.
 #[derive(Debug, Clone, Copy)]
@@ -27,10 +29,10 @@ pub enum Action {
     Activate,
     /// The leaver deletes its data.
     Retire,
-    /// One file at a time is corrupt, which does not count toward `f`.
+    /// A corrupt file does not count toward `f`.
     CorruptFile(MemberId),
     /// R5: its owner downloads the bundles again.
-    RestoreFile,
+    RestoreFile(MemberId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -42,7 +44,7 @@ pub struct State {
     endorsers: BitSet,
     /// The correct members with an intact copy of the part's bundles.
     holders: BitSet,
-    corrupt_holder: Option<MemberId>,
+    corrupt_holders: BitSet,
     is_activated: bool,
 }
 
@@ -53,7 +55,7 @@ impl Model for PartModel {
     fn init_states(&self) -> Vec<State> {
         let members = BitSet::from_iter(0..MEMBER_COUNT);
         let skipping_count =
-            QUORUM - FAULT_BOUND - 2 + u32::from(!self.rules.is_enabled(Rule::PartHolderBound));
+            QUORUM - FAULT_BOUND - HOLDER_MARGIN + u32::from(!self.rules.is_enabled(Rule::PartHolderBound));
         // The members that stay are interchangeable.
         let first_skipping = LEAVER + u8::from(!self.rules.is_enabled(Rule::LeaversSkipParts));
         let skipping = BitSet::from_iter((first_skipping..).take(skipping_count as usize));
@@ -64,7 +66,7 @@ impl Model for PartModel {
                 is_valid,
                 endorsers: dishonest,
                 holders: BitSet::EMPTY,
-                corrupt_holder: None,
+                corrupt_holders: BitSet::EMPTY,
                 is_activated: false,
             })
         };
@@ -79,10 +81,11 @@ impl Model for PartModel {
             let undecided = (0..MEMBER_COUNT).filter(|id| !state.endorsers.contains(*id));
             actions.extend(undecided.filter(accepts_draft).map(Action::Endorse));
             actions.extend((state.endorsers.len() >= QUORUM).then_some(Action::Activate));
-        } else if state.corrupt_holder.is_some() {
-            actions.extend([Action::Retire, Action::RestoreFile]);
-        } else {
-            actions.extend(state.holders.iter().map(Action::CorruptFile).chain([Action::Retire]));
+            return;
+        }
+        actions.extend(state.corrupt_holders.iter().map(Action::RestoreFile).chain([Action::Retire]));
+        if state.corrupt_holders.len() < HOLDER_MARGIN - 1 {
+            actions.extend(state.holders.iter().map(Action::CorruptFile));
         }
     }
 
@@ -96,13 +99,18 @@ impl Model for PartModel {
                 }
             }
             Action::Activate => next.is_activated = true,
-            Action::Retire => next.holders.remove(LEAVER),
+            Action::Retire => {
+                next.holders.remove(LEAVER);
+                next.corrupt_holders.remove(LEAVER);
+            }
             Action::CorruptFile(id) => {
                 next.holders.remove(id);
-                next.corrupt_holder = Some(id);
+                next.corrupt_holders.insert(id);
             }
-            Action::RestoreFile => {
-                next.holders.insert(next.corrupt_holder.take().filter(|_| !state.holders.is_empty())?)
+            Action::RestoreFile(_) if state.holders.is_empty() => return None,
+            Action::RestoreFile(id) => {
+                next.corrupt_holders.remove(id);
+                next.holders.insert(id);
             }
         }
         Some(next)

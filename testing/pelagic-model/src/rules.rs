@@ -43,7 +43,7 @@ pub enum Rule {
     AggregateDegree,
     /// K12: an endorser that does not skip a part verifies its completions and digests.
     PartCheck,
-    /// K12: `q - f - 2` endorsers skip a part. Without: one more does.
+    /// K12: `q - f - m` endorsers skip a part, for the margin `m`. Without: one more does.
     PartHolderBound,
     /// K12: the leavers are among them.
     LeaversSkipParts,

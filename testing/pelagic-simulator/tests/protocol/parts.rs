@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pelagic_protocol::types::bundle_part::BundlePart;
 use pelagic_protocol::types::completion::{COMPLETION_PREFIX, HashedCompletion};
-use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
+use pelagic_protocol::types::endorsement_file::{ENDORSEMENT_PREFIX, EndorsementFile};
 use pelagic_protocol::types::identifiers::ControlLogId;
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::types::message::{Message, Request};
@@ -19,7 +19,7 @@ use pelagic_simulator::{Envelope, Parameters, Simulation};
 use crate::support::{Traffic, record_traffic, wait_for_height, wait_until};
 
 const EPOCH_LENGTH: u64 = 100;
-/// Of 16 members, of which four skip each part.
+/// Of 16 members, of which two skip each part.
 const QUORUM: usize = 11;
 const ABSENT: std::ops::Range<usize> = QUORUM..16;
 
@@ -69,9 +69,9 @@ fn endorsers_download_and_restore_only_their_parts() {
     let mut simulation = start_chain(usize::MAX);
     let traffic = record_traffic(&mut simulation, |_| true);
     await_handoff(&mut simulation);
-    // Seven members need each completion, and its dealer may be one of them.
+    // Nine members need each completion, and its dealer may be one of them.
     let count = count_requests(&traffic, |request| matches!(request, Request::Completion(_)));
-    assert!((6 * QUORUM..=7 * QUORUM).contains(&count), "{count} completions were requested");
+    assert!((8 * QUORUM..=9 * QUORUM).contains(&count), "{count} completions were requested");
 
     simulation.crash_node(0);
     simulation.start_node(0);
@@ -83,6 +83,31 @@ fn endorsers_download_and_restore_only_their_parts() {
         0
     );
     assert_absent_members_return(&mut simulation);
+}
+
+#[test]
+fn absent_members_return_after_the_loss_of_f_holders_and_corrupt_files_at_two_more() {
+    let mut simulation = start_chain(usize::MAX);
+    let root = await_handoff(&mut simulation);
+    let sharing = Sharing::read_from(simulation.nodes[0].get_store(), root, Origin::OwnStore).unwrap();
+    let (_, bundle) = ObjectId::iterate_bundles(sharing.get_transcript().unwrap()).next().unwrap();
+    let list_files = |simulation: &Simulation, index: usize| {
+        let store = simulation.nodes[index].get_store();
+        let mut files = EndorsementFile::list_files(store).unwrap();
+        files.retain(|file| file.read_index(store).unwrap().unwrap().contains_object(&bundle));
+        files
+    };
+    let holders = Vec::from_iter((0..QUORUM).filter(|index| !list_files(&simulation, *index).is_empty()));
+    let (wiped, others) = holders.split_at(ABSENT.len());
+    wiped.iter().for_each(|index| simulation.wipe_disk(*index));
+    for &index in &others[..2] {
+        list_files(&simulation, index)
+            .iter()
+            .for_each(|file| simulation.corrupt_blob(index, &file.to_string()));
+    }
+    ABSENT.for_each(|index| simulation.start_node(index));
+    let height = simulation.get_final_height().unwrap();
+    wait_for_height(&mut simulation, height + 4);
 }
 
 #[test]
@@ -160,7 +185,7 @@ fn transcript_of_an_archive_with_some_parts_is_valid_and_counts_the_others() {
     let missing_counts = (0..QUORUM).map(|index| {
         verify_transcript(simulation.nodes[index].get_store(), simulation.genesis.hash, root).unwrap().2
     });
-    assert_eq!(missing_counts.sum::<usize>(), 4 * QUORUM);
+    assert_eq!(missing_counts.sum::<usize>(), 2 * QUORUM);
 }
 
 /// Applies `edit` to every part that a proposer receives. With `None`, the answer is lost.
