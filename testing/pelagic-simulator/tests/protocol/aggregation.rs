@@ -3,11 +3,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_crypto::bls::UncheckedSignature;
 use pelagic_crypto::threshold::aggregate_signatures;
 use pelagic_dishonest::Behavior;
+use pelagic_protocol::types::committee::Committee;
 use pelagic_protocol::types::entry::Draft;
 use pelagic_protocol::types::identifiers::ControlLogId;
 use pelagic_protocol::types::log_file::LogFile;
@@ -82,6 +84,31 @@ fn only_the_aggregator_and_the_archives_download_dealings() {
     let (report, ..) =
         verify_transcript(simulation.nodes[2].get_store(), simulation.genesis.hash, root).unwrap();
     assert_eq!(report.dealers, Vec::from_iter(0..17));
+}
+
+#[test]
+fn leaving_archive_gets_the_dealing_of_an_unreachable_dealer_from_another_archive() {
+    let mut simulation = Simulation::new(Parameters { churn_probability: 0.0, ..create_parameters(7) });
+    wait_for_height(&mut simulation, 2);
+    let joiner = simulation.add_joiner();
+    simulation.advance_time(Duration::from_secs(5));
+    // The members 0, 2, 4 and 6 have an archive, and the first five deal.
+    let members = simulation.list_members(&simulation.genesis.committee);
+    let (leaver, unreachable) = (members[6], [members[1], members[3]]);
+    let identities =
+        members[..6].iter().chain([&joiner]).map(|index| simulation.nodes[*index].identity.clone());
+    let roster = Arc::new(Committee::new(identities.collect()).unwrap());
+    (0..=joiner).for_each(|index| simulation.submit_roster(index, 1, roster.clone()).unwrap());
+    simulation.set_message_filter(move |envelope| {
+        envelope.recipient != leaver || !unreachable.contains(&envelope.sender)
+    });
+    wait_until(&mut simulation, |simulation| simulation.get_committee(1).is_some());
+    assert_eq!(count_outcomes(&simulation), [2, 0]);
+    simulation.advance_time(Duration::from_secs(10));
+    let store = simulation.nodes[leaver].get_store();
+    let root = LogFile::read_from(store, ControlLogId::from_epoch(1)).unwrap().unwrap().sharing;
+    let (report, ..) = verify_transcript(store, simulation.genesis.hash, root).unwrap();
+    assert_eq!(report.dealers, Vec::from_iter(0..5));
 }
 
 #[test]

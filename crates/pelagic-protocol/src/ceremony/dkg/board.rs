@@ -8,6 +8,7 @@ use pelagic_types::bundle_part::{BundleDigests, PART_COUNT};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::entry::CompleteDealing;
+use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Request;
 
 use super::item_store::{ItemStatus, ItemStore};
@@ -105,6 +106,27 @@ impl Board {
                     self.require_from_dealer(context, downloader, dealer, request) == Progress::Pending;
             }
         }
+    }
+
+    /// K11: returns the dealings `names` of an activated aggregate, once all are verified. A receiver's archive had them
+    /// before it acknowledged, so a leaver downloads the missing ones from those `holders`, another one each second.
+    pub fn require_aggregated(
+        &self,
+        context: &Context,
+        downloader: &mut Downloader,
+        names: &[CompleteDealing],
+        holders: &[PeerId],
+    ) -> Option<Vec<Arc<Dealing>>> {
+        for named in names {
+            let request = Request::Dealing(named.dealing_hash);
+            if self.items.get_status(&request) == ItemStatus::Missing {
+                let index =
+                    (usize::from(named.dealer) + context.now.as_secs() as usize).checked_rem(holders.len());
+                let holder = index.map(|index| holders[index]);
+                downloader.require_item(Download::new(context, request, Priority::Ceremony, holder));
+            }
+        }
+        names.iter().map(|named| self.items.find_dealing(&named.dealing_hash).cloned()).collect()
     }
 
     /// Returns whether the own selection may include `named`: it is verified, or its completion may be skipped.

@@ -71,6 +71,13 @@ pub(super) struct Session {
     offenses: Vec<Offense>,
 }
 
+/// Returns the `dealers` that keep an archive even without `retain_transcripts`.
+fn list_archives(context: &Context, dealers: &Committee) -> Vec<u16> {
+    (0..dealers.get_size())
+        .step_by(dealers.get_size().div_ceil(context.config.archive_count).into())
+        .collect()
+}
+
 impl Session {
     pub fn new(
         context: &Context,
@@ -88,7 +95,7 @@ impl Session {
         let has_archive = retain_transcripts
             || dealers
                 .find_member(own_keys)
-                .is_some_and(|index| index % dealers.get_size().div_ceil(context.config.archive_count) == 0);
+                .is_some_and(|index| list_archives(context, dealers).contains(&index));
         let parts = (dealers.get_size() >= context.config.min_divided_committee_size)
             .then(|| Parts::new(&parameters, exemption.clone(), retain_transcripts));
         Self {
@@ -373,9 +380,10 @@ impl Session {
     ) -> bool {
         let (ceremony, complaints) = (self.get_id(), self.list_valid_complaints());
         if names.iter().all(|named| named.completion_hash == Hash::ZERO) {
-            let find_dealing =
-                |named: &CompleteDealing| self.board.items.find_dealing(&named.dealing_hash).cloned();
-            let Some(dealings) = names.iter().map(find_dealing).collect::<Option<Vec<_>>>() else {
+            let dealers = &self.parameters.dealers;
+            let archives = list_archives(context, dealers).into_iter().map(|index| dealers.get_peer(index));
+            let holders = Vec::from_iter(archives.filter(|peer| *peer != context.own_peer));
+            let Some(dealings) = self.board.require_aggregated(context, downloader, names, &holders) else {
                 return false;
             };
             let evidence = Evidence { dealings, complete: Vec::new(), accused: Vec::new() };
