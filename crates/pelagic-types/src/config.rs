@@ -45,9 +45,9 @@ pub struct Config {
     pub refresh_delay_per_member: Duration,
     /// The least time from a refresh to the next; at most four phase windows.
     pub refresh_gap: Duration,
-    /// How long a refresh waits for the remaining registrations; at most a phase window.
-    pub refresh_registration_window: Duration,
-    /// When a refreshed sharing starts to sign although some receivers that registered have not reported a share.
+    /// How long a refresh waits for the remaining registrations, and acknowledgements; at most a phase window.
+    pub refresh_window: Duration,
+    /// When a refreshed sharing starts to sign although fewer than `q` members have reported a share.
     pub refresh_grace_period: Duration,
     /// How long a member waits for the other dealers after `q` completions and a broadcast; at most a phase window.
     pub completion_grace_period: Duration,
@@ -125,7 +125,7 @@ impl Config {
             genesis_window_count: 4,
             refresh_delay_per_member: Duration::from_millis(15),
             refresh_gap: Duration::from_secs(15),
-            refresh_registration_window: scale_round_trip(4000),
+            refresh_window: scale_round_trip(4000),
             refresh_grace_period: Duration::from_secs(60),
             completion_grace_period: Duration::from_secs(1),
             candidate_delay: scale_round_trip(280),

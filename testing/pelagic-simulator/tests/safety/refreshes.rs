@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Request, Subject};
-use pelagic_protocol::{Bytes, SecretName};
+use pelagic_protocol::{Bytes, Config, SecretName};
 use pelagic_simulator::{DiskLoss, Parameters, Simulation};
 
 use crate::support::{
     TIMEOUT, create_parameters, create_simulation, is_ready, list_secrets, list_unready_reasons,
     stop_chain_at,
 };
+
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Wipes node `index`, and returns whether it has a share again within `timeout`.
 fn replace_disk(simulation: &mut Simulation, index: usize, timeout: Duration) -> bool {
@@ -63,27 +65,39 @@ fn gap_between_refreshes_does_not_restart_on_a_wiped_member() {
     assert!(replace_disk(&mut simulation, 1, PHASE_WINDOW), "R1: the gap of 4 windows has ended");
 }
 
-/// Wipes three members in turn, and then the first again, with the production window. Each must be ready within a minute.
-fn assert_successive_losses_are_repaired(absent_index: Option<usize>) {
+/// Returns a running chain with the production epoch and window.
+fn start_production_chain(committee_size: usize) -> Simulation {
     let mut simulation = Simulation::new(Parameters {
-        committee_size: 7,
+        committee_size,
         epoch_length: 43_200,
         phase_window_ms: 120_000,
         ..Parameters::new_fault_free(1)
     });
     simulation.parameters.disk_losses = vec![DiskLoss::Wipe];
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
+    simulation
+}
+
+/// Wipes member `index`, which must be ready within `timeout`.
+#[track_caller]
+fn assert_loss_is_repaired(simulation: &mut Simulation, index: usize, timeout: Duration) {
+    simulation.wipe_disk(index);
+    simulation.start_node(index);
+    let started_at = simulation.now;
+    assert!(
+        simulation.run_until(timeout, |simulation| is_ready(simulation, index)),
+        "member {index} has {:?} after {timeout:?}",
+        list_unready_reasons(simulation, index)
+    );
+    println!("the loss of member {index} was repaired in {:?}", simulation.now - started_at);
+}
+
+/// Wipes three members in turn, and then the first twice more.
+fn assert_successive_losses_are_repaired(absent_index: Option<usize>) {
+    let mut simulation = start_production_chain(7);
     absent_index.into_iter().for_each(|index| simulation.crash_node(index));
-    for (loss_index, index) in [1, 2, 3, 1].into_iter().enumerate() {
-        simulation.wipe_disk(index);
-        simulation.start_node(index);
-        let started_at = simulation.now;
-        assert!(
-            simulation.run_until(Duration::from_secs(60), |simulation| is_ready(simulation, index)),
-            "loss {loss_index}: member {index} has {:?}",
-            list_unready_reasons(&simulation, index)
-        );
-        println!("loss {loss_index} was repaired in {:?}", simulation.now - started_at);
+    for index in [1, 2, 3, 1, 1] {
+        assert_loss_is_repaired(&mut simulation, index, REPAIR_TIMEOUT);
     }
 }
 
@@ -95,6 +109,50 @@ fn successive_disk_losses_are_each_repaired_within_a_minute() {
 #[test]
 fn absent_member_does_not_delay_the_repairs_beyond_a_minute() {
     assert_successive_losses_are_repaired(Some(6));
+}
+
+#[test]
+fn registrant_that_crashes_delays_neither_this_repair_nor_the_next_beyond_a_minute() {
+    let mut simulation = start_production_chain(10);
+    simulation.wipe_disk(1);
+    simulation.start_node(1);
+    assert!(
+        simulation.run_until(TIMEOUT, |simulation| {
+            simulation.nodes[0].get_status().unwrap().ceremony.is_some()
+        })
+    );
+    simulation.crash_node(2);
+    assert!(simulation.run_until(REPAIR_TIMEOUT, |simulation| simulation.get_counter("refreshes") == 1));
+    assert_loss_is_repaired(&mut simulation, 3, REPAIR_TIMEOUT);
+}
+
+#[test]
+fn fourth_loss_of_one_member_is_repaired_after_the_long_gap() {
+    let mut simulation = Simulation::new(Parameters {
+        epoch_length: 43_200,
+        config: Config { refresh_gap: Duration::from_millis(500), ..Config::default() },
+        ..Parameters::new_fault_free(1)
+    });
+    simulation.parameters.disk_losses = vec![DiskLoss::Wipe];
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
+    (0..3).for_each(|_| assert_loss_is_repaired(&mut simulation, 1, REPAIR_TIMEOUT));
+    let started_at = simulation.now;
+    assert_loss_is_repaired(&mut simulation, 1, REPAIR_TIMEOUT);
+    let duration = simulation.now - started_at;
+    assert!(duration >= Duration::from_secs(30), "R1: a fourth request was served after {duration:?}");
+}
+
+/// The seal has ended the log in which a refresh of the current epoch's sharing would be decided.
+#[test]
+#[should_panic(expected = "MissingShare { epoch: 0 }")]
+fn disk_loss_after_the_seal_is_repaired_within_a_minute() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 600, ..Parameters::new_fault_free(1) });
+    simulation.parameters.disk_losses = vec![DiskLoss::Wipe];
+    assert!(
+        simulation.run_until(Duration::from_secs(200), |simulation| simulation.get_committee(1).is_some())
+    );
+    simulation.advance_time(Duration::from_secs(2));
+    assert_loss_is_repaired(&mut simulation, 1, REPAIR_TIMEOUT);
 }
 
 /// It needs that share to sign a lost receipt until a height of the next epoch is final.

@@ -76,10 +76,12 @@ impl DraftSource for OpenDrafts<'_> {
         _: u16,
     ) -> Preparation {
         let Draft::Open(open) = draft else { return Preparation::Invalid };
-        if open.header != self.plan.header || !self.plan.is_due(open.iterate_requesters()) {
+        let is_due = self.plan.is_due(open.iterate_requesters());
+        if open.header != self.plan.header || (!is_due && open.iterate_requesters().next().is_none()) {
             return Preparation::Invalid;
         }
-        if !self.registry.poll_acceptance(context, open, &self.plan.receivers, self.next_height) {
+        // R1: the long gap may have ended earlier for the proposer.
+        if !is_due || !self.registry.poll_acceptance(context, open, &self.plan.receivers, self.next_height) {
             return Preparation::Waiting;
         }
         let known: Vec<_> = self

@@ -59,17 +59,13 @@ pub(super) enum KeyDemand {
     Refresh,
 }
 
+/// K8: returns how long a phase waits for the remaining receivers. A member awaits a refresh, so that waits less.
 pub(super) fn compute_window(context: &Context, header: &OpenHeader) -> Duration {
-    let is_genesis = header.kind == CeremonyKind::Genesis;
-    context.get_phase_window() * if is_genesis { context.config.genesis_window_count } else { 1 }
-}
-
-/// A member awaits a refresh, and a registration is one small message, so absent members get less time than in a handoff.
-fn compute_registration_window(context: &Context, header: &OpenHeader) -> Duration {
-    let window = compute_window(context, header);
+    let window = context.get_phase_window();
     match header.kind {
-        CeremonyKind::Refresh => window.min(context.config.refresh_registration_window),
-        CeremonyKind::Genesis | CeremonyKind::Handoff => window,
+        CeremonyKind::Genesis => window * context.config.genesis_window_count,
+        CeremonyKind::Handoff => window,
+        CeremonyKind::Refresh => window.min(context.config.refresh_window),
     }
 }
 
@@ -284,10 +280,7 @@ impl Registry {
             next_height,
             arrived_count,
             missing_count,
-            WindowLimits::for_registrations(
-                plan.header.kind,
-                compute_registration_window(context, &plan.header),
-            ),
+            WindowLimits::for_registrations(plan.header.kind, compute_window(context, &plan.header)),
         )
     }
 
@@ -312,7 +305,7 @@ impl Registry {
         let first_draft_at = *self.first_draft_at.get_or_insert(Timestamp::new(context, next_height));
         let (start, window) = (
             self.window.as_ref().and_then(|(_, window)| window.get_start()).unwrap_or(first_draft_at),
-            compute_registration_window(context, &open.header),
+            compute_window(context, &open.header),
         );
         let is_omitted = |(owner, key): (PeerId, &ReceiverKey)| {
             matches!(key, ReceiverKey::Unregistered(_))

@@ -12,7 +12,7 @@ use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::statement::{Statement, Value};
 
 use super::log::ControlLog;
-use super::refreshes::RefreshHistory;
+use super::refreshes::{LONG_GAP_MULTIPLE, RefreshHistory};
 use crate::context::Context;
 use crate::timer::Timer;
 
@@ -62,8 +62,8 @@ pub(crate) struct OpenPlan {
 enum Cause {
     /// A genesis, a handoff, or the refresh of an epoch that has no shares of its own.
     Schedule,
-    /// A refresh, if a member asks that these earlier ones allow to.
-    Request(RefreshHistory),
+    /// A refresh, if a member asks. Until the long gap has ended, it has the earlier refreshes, which throttle some members.
+    Request(Option<RefreshHistory>),
 }
 
 impl OpenPlan {
@@ -71,7 +71,9 @@ impl OpenPlan {
     pub fn is_due(&self, requesters: impl IntoIterator<Item = u16>) -> bool {
         match &self.cause {
             Cause::Schedule => true,
-            Cause::Request(history) => requesters.into_iter().any(|member| history.can_request(member)),
+            Cause::Request(history) => requesters
+                .into_iter()
+                .any(|member| !history.as_ref().is_some_and(|history| history.is_throttled(member))),
         }
     }
 }
@@ -97,7 +99,7 @@ pub(crate) fn list_entry_candidates(
 }
 
 /// Returns the Open that is valid now. A refresh that was applied by `recovered_at` may be of any age, so only the other
-/// members enforce the gap after it.
+/// members enforce the short gap after it.
 pub(crate) fn poll_open_plan(
     context: &mut Context,
     log: &ControlLog,
@@ -108,6 +110,7 @@ pub(crate) fn poll_open_plan(
     let (head, current, schedule) = (log.get_head(), log.get_current_epoch(), context.genesis.schedule);
     let running_kind = log.get_running().map(|running| running.open.header.kind);
     let source = current.get_newest_sharing();
+    let gap = context.config.refresh_gap.min(schedule.phase_window * MAX_GAP_WINDOW_COUNT);
     let (kind, receivers) = match head.log.get_epoch().map(|epoch| schedule.compute_deadlines(epoch)) {
         _ if running_kind.is_some_and(|kind| kind != CeremonyKind::Refresh) => return None,
         None => (CeremonyKind::Genesis, &current.committee),
@@ -123,7 +126,6 @@ pub(crate) fn poll_open_plan(
         }
         Some(_) => {
             let has_signed = current.has_finalized(&source) || next_height.0 == schedule.first_height;
-            let gap = context.config.refresh_gap.min(schedule.phase_window * MAX_GAP_WINDOW_COUNT);
             let is_allowed = running_kind.is_none()
                 && has_signed
                 && current.refreshed_at.is_none_or(|time| {
@@ -133,7 +135,12 @@ pub(crate) fn poll_open_plan(
         }
     };
     let cause = match kind {
-        CeremonyKind::Refresh if age == SharingAge::Current => Cause::Request(log.get_refreshes().clone()),
+        CeremonyKind::Refresh if age == SharingAge::Current => {
+            let has_long_gap_ended = current
+                .refreshed_at
+                .is_none_or(|time| context.poll_deadline(Timer::Control, time + gap * LONG_GAP_MULTIPLE));
+            Cause::Request((!has_long_gap_ended).then(|| log.get_refreshes().clone()))
+        }
         _ => Cause::Schedule,
     };
     Some(build_plan(log, kind, receivers, cause))
