@@ -10,7 +10,7 @@
 former member keeps its floor, and so does a joiner that loses its disk before its first share. A member's lost disk still takes the floor. [The design](../design/retained-floor.md) says why no rule without stored state can work.
 
 The first version listed a floor before it wrote the file. After a crash between the two, the start restored a floor with other content than the interrupted write had. That was harmless, but the write was no longer atomic:
-seed 7001063 of the model build's `disk-losses` reported it. The list now follows the file.
+two of 2,000 `disk-losses` seeds reported it. The list now follows the file, and both pass.
 
 **Cost.** 32 bytes in that list, which earlier releases ignore. It is written twice more when a member derives a share that it had missed, and once more per epoch on a node outside the committee.
 A node that retired under 0.4.0 needs one start of this version before its data is deleted.
