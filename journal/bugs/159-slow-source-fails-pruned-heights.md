@@ -7,5 +7,6 @@
   request of the last minute, so that a slow link of the caller does not multiply the downloads. That duration includes dropped requests, and ranks the sources. A late index is awaited for 2 s.
   A relay fetches the seal of every ended epoch, and each batch of its scrub reads one pruned seal with its variants. Corrupt variants are rebuilt from the upstream whose bytes have the stored digests.
 - **Of the same kind,** from a model testing the clients: a 429 delayed every report of a full relay by 60 s, and a trickled `/v1/rounds` failed every old round. The same change fixes both.
+- **A race that its test found** in 2 of 36 runs under load: a relay can be ready before an upstream counts as connected, and then had no source. It now skips only those that have failed.
 - **Cost.** A new pruned relay downloads one seal per past epoch.
 - **Tests.** `slow_and_overloaded_sources_delay_no_index_seal_or_chunk_for_long`, `overloaded_source_hides_neither_*`, `upstream_that_trickles_a_round_*` and `pruned_relay_replaces_a_corrupt_seal_*`.

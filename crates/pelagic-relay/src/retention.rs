@@ -207,7 +207,11 @@ impl Retention {
             }
         };
         let mut heights = pin!(hedge_attempts(
-            list_connected(archive).map(|upstream| (UPSTREAM_DELAY, locate_round(upstream))).collect()
+            archive
+                .upstreams
+                .iterate_usable()
+                .map(|upstream| (UPSTREAM_DELAY, locate_round(upstream)))
+                .collect()
         ));
         while let Some(height) = heights.next().await {
             let (history, first_height) =
@@ -234,15 +238,13 @@ impl Retention {
     }
 }
 
-fn list_connected(archive: &Archive<'_>) -> impl Iterator<Item = Arc<Upstream>> {
-    archive.upstreams.list_upstreams().into_iter().filter(|upstream| upstream.is_connected())
-}
-
 /// Fetches the chunk of `heights` by its hash, and otherwise by their signatures from one upstream after another.
 async fn fetch_chunk(archive: &Archive<'_>, heights: &RangeInclusive<u64>) -> Result<(), HistoryError> {
     let mut attempts = vec![(Duration::ZERO, fetch_sealed_chunk(archive, heights).left_future())];
     let delays = std::iter::once(RANGE_DELAY).chain(std::iter::repeat(UPSTREAM_DELAY));
-    let ranges = list_connected(archive)
+    let ranges = archive
+        .upstreams
+        .iterate_usable()
         .map(|upstream| fetch_chunk_by_range(archive, upstream, heights).right_future());
     attempts.extend(delays.zip(ranges));
     let mut results = pin!(hedge_attempts(attempts));

@@ -59,11 +59,10 @@ impl SegmentCopy {
         }
     }
 
-    /// Gives the copier the connected upstreams, which discovery changes.
+    /// Gives the copier the usable upstreams, which discovery changes.
     pub(crate) fn update_sources(&self) {
-        let connected =
-            self.upstreams.list_upstreams().into_iter().filter(|upstream| upstream.is_connected());
-        let upstreams = connected.map(|upstream| Source::Server(upstream.endpoint.clone()));
+        let upstreams =
+            self.upstreams.iterate_usable().map(|upstream| Source::Server(upstream.endpoint.clone()));
         self.copier.set_sources(self.extra_sources.iter().cloned().chain(upstreams).collect());
     }
 

@@ -110,6 +110,11 @@ impl Upstreams {
         self.list.lock().clone()
     }
 
+    /// Skips those that have failed. A relay can be ready before its first attempt to follow any has a result.
+    pub(crate) fn iterate_usable(&self) -> impl Iterator<Item = Arc<Upstream>> + use<> {
+        self.list_upstreams().into_iter().filter(|upstream| !upstream.has_failed())
+    }
+
     pub(crate) fn count_error(&self, is_invalid_response: bool) {
         self.error_count.fetch_add(1, Ordering::Relaxed);
         self.invalid_response_count.fetch_add(is_invalid_response.into(), Ordering::Relaxed);
