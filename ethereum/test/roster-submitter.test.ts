@@ -8,7 +8,7 @@ import type { Address } from "viem";
 import { createTemporaryDirectory } from "../../clients/test-support/helpers.ts";
 import { sendError, sendJson, startServer } from "../../clients/test-support/mock-server.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
-import { RosterSubmitter } from "../src/adapter/roster-submitter.ts";
+import { type RosterSources, RosterSubmitter } from "../src/adapter/roster-submitter.ts";
 import type { StakingContract } from "../src/adapter/staking.ts";
 import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-client.ts";
 import { Endpoint } from "../src/endpoint.ts";
@@ -36,6 +36,7 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     rosters: new Map<number, PublicIdentity[]>(),
     isJoinerReachable: true,
     genesisVersion: 3,
+    sizeRange: [4, 4],
     checkedCount: 0,
     onRequest: (_request: string): unknown => undefined,
     stateHashes: [] as string[],
@@ -61,7 +62,7 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
       return sendJson(response, {
         absent_indices: [],
         genesis_version: state.genesisVersion,
-        committee_size_range: [4, 4],
+        committee_size_range: state.sizeRange,
         results,
       });
     }
@@ -116,8 +117,8 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     correctionDirectory,
     exclusions: [],
   };
-  const createSubmitter = (): RosterSubmitter =>
-    new RosterSubmitter(sources, pino({ enabled: false }));
+  const createSubmitter = (overrides: Partial<RosterSources> = {}): RosterSubmitter =>
+    new RosterSubmitter({ ...sources, ...overrides }, pino({ enabled: false }));
   return {
     state,
     rows,
@@ -224,6 +225,34 @@ test("withdraws a correction whose file is deleted, and seats only a joiner that
     await submitter.submitNextRoster();
     assert.deepEqual(state.rosters.get(1), state.isJoinerReachable ? ROSTER_WITH_JOINER : MEMBERS);
   }
+});
+
+test("withdraws a correction without a staking contract, also if it has restarted", async (context) => {
+  const { state, correctionDirectory, writeCorrection, createSubmitter } =
+    await createFixture(context);
+  const createCorrector = () => createSubmitter({ createStaking: undefined });
+  const submitter = createCorrector();
+  await submitter.submitNextRoster();
+  assert.equal(state.rosters.size, 0);
+  for (const withdrawer of [submitter, createCorrector()]) {
+    writeCorrection(1, OTHER_CORRECTION);
+    await submitter.submitNextRoster();
+    assert.deepEqual(state.rosters.get(1), OTHER_CORRECTION);
+    rmSync(join(correctionDirectory, "1.json"));
+    await withdrawer.submitNextRoster();
+    assert.deepEqual(state.rosters.get(1), MEMBERS);
+  }
+});
+
+test("elects again when the validator's size range changes, and only then", async (context) => {
+  const { state, createSubmitter } = await createFixture(context, [[MEMBERS[3] as PublicIdentity]]);
+  const submitter = createSubmitter({ readTargetSize: async () => 5 });
+  for (const maxSize of [4, 5, 5, 4]) {
+    state.sizeRange = [4, maxSize];
+    await submitter.submitNextRoster();
+    assert.equal(state.rosters.get(1)?.length, maxSize);
+  }
+  assert.equal(state.stateHashes.length, 3);
 });
 
 test("changes no roster while a correction or its directory is unreadable", async (context) => {

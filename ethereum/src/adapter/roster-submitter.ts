@@ -8,6 +8,7 @@
  * The adapter is the only writer of rosters, and takes a correction from a file. So each step needs
  * only to compare contents, whatever has happened to the validator's disk or to this process.
  */
+import { isDeepStrictEqual } from "node:util";
 import type { Logger } from "pino";
 import { Problem } from "../problem.ts";
 import { type Exclusion, selectCandidates } from "./candidates.ts";
@@ -25,7 +26,12 @@ import {
 import { Registry } from "./registry.ts";
 import { readCorrection } from "./roster-directory.ts";
 import type { StakingContract } from "./staking.ts";
-import { type PublicIdentity, ResponseError, type ValidatorClient } from "./validator-client.ts";
+import {
+  type ElectionState,
+  type PublicIdentity,
+  ResponseError,
+  type ValidatorClient,
+} from "./validator-client.ts";
 
 export interface RosterSources {
   readonly chain: Chain;
@@ -47,10 +53,18 @@ export interface RosterStatus {
   readonly isOverridden: boolean;
 }
 
+/** A restart of the validator can change each of these, and an election holds only while none does. */
+interface ElectionInputs {
+  readonly epoch: number;
+  readonly snapshotHeight: number;
+  readonly groupKey: string | undefined;
+  readonly state: ElectionState;
+}
+
 export class RosterSubmitter {
   readonly #sources: RosterSources;
   readonly #logger: Logger;
-  #election: (Election & { readonly epoch: number }) | undefined;
+  #election: (Election & { readonly inputs: ElectionInputs }) | undefined;
   #registry:
     | { readonly registry: Registry; readonly groupKey: string | undefined; readonly epoch: number }
     | undefined;
@@ -66,7 +80,7 @@ export class RosterSubmitter {
 
   /** Submits the roster unless the validator holds it. Returns undefined if there is none yet. */
   async submitNextRoster(): Promise<RosterStatus | undefined> {
-    const { validator, correctionDirectory } = this.#sources;
+    const { validator, correctionDirectory, createStaking } = this.#sources;
     const { sealed_epoch: sealedEpoch, final_height: finalHeight } = await validator.getStatus();
     if (typeof sealedEpoch !== "number") return undefined;
     const epoch = sealedEpoch + 1;
@@ -76,15 +90,24 @@ export class RosterSubmitter {
     const correction = correctionDirectory && readCorrection(correctionDirectory, epoch);
     if (correction) await this.#replaceRoster(epoch, await validator.getRoster(epoch), correction);
     await this.#checkSealedCommittee(sealedEpoch, hasStarted);
-    if (!correction && hasStarted && this.#election?.epoch !== epoch) {
-      const election = await this.#runElection(epoch, snapshotHeight, finalHeight);
-      this.#election = election && { ...election, epoch };
+    if (correction) {
+      this.#rosterEpoch = epoch;
+      return { epoch, deferredCount: 0, withholdingCause: undefined, isOverridden: true };
     }
-    if (!correction && this.#election?.epoch !== epoch) return undefined;
+    if (createStaking === undefined) {
+      await this.#withdrawRoster(epoch, await validator.getRoster(epoch));
+      return undefined;
+    }
+    if (!hasStarted) return undefined;
+    const state = await validator.getElectionState(epoch);
+    const inputs = { epoch, snapshotHeight, groupKey: schedule.group_public_key, state };
+    if (!isDeepStrictEqual(this.#election?.inputs, inputs)) {
+      const election = await this.#runElection(inputs, finalHeight, createStaking);
+      this.#election = election && { ...election, inputs };
+    }
+    if (this.#election === undefined) return undefined;
     this.#rosterEpoch = epoch;
-    return this.#election && !correction
-      ? this.#submitElection(epoch, this.#election)
-      : { epoch, deferredCount: 0, withholdingCause: undefined, isOverridden: true };
+    return this.#submitElection(epoch, this.#election);
   }
 
   async #submitElection(epoch: number, election: Election): Promise<RosterStatus> {
@@ -93,12 +116,16 @@ export class RosterSubmitter {
     const held = await validator.getRoster(epoch);
     const isHeld = held !== undefined && isSameSignedRoster(held, roster);
     const withholdingCause = isHeld ? undefined : await this.#probeJoiners(criticalJoiners);
-    if (withholdingCause) {
-      // A stored roster cannot be deleted, so the sealed members stand in for none.
-      if (held) await this.#replaceRoster(epoch, held, await validator.getMembers(epoch - 1));
-    } else if (!isHeld) await this.#replaceRoster(epoch, held, roster);
+    if (withholdingCause) await this.#withdrawRoster(epoch, held);
+    else if (!isHeld) await this.#replaceRoster(epoch, held, roster);
     const deferredCount = deferredIds.length + (withholdingCause ? criticalJoiners.length : 0);
     return { epoch, deferredCount, withholdingCause, isOverridden: false };
+  }
+
+  /** A stored roster cannot be deleted, so the sealed members stand in for none. */
+  async #withdrawRoster(epoch: number, held: readonly PublicIdentity[] | undefined): Promise<void> {
+    if (held)
+      await this.#replaceRoster(epoch, held, await this.#sources.validator.getMembers(epoch - 1));
   }
 
   /** Submits `roster` unless it equals `held`, the validator's. */
@@ -149,12 +176,11 @@ export class RosterSubmitter {
 
   /** Returns undefined while the chain node or the validator lacks an input. */
   async #runElection(
-    epoch: number,
-    snapshotHeight: number,
+    { epoch, snapshotHeight, groupKey, state }: ElectionInputs,
     finalHeight: number,
+    createStaking: () => StakingContract,
   ): Promise<Election | undefined> {
-    const { chain, validator, createStaking, readTargetSize, exclusions } = this.#sources;
-    if (createStaking === undefined) return undefined;
+    const { chain, validator, readTargetSize, exclusions } = this.#sources;
     const head = await chain.getHead(0);
     const ancestor = await chain.limitHeight(head, finalHeight);
     if (ancestor.height < snapshotHeight) return undefined;
@@ -165,11 +191,7 @@ export class RosterSubmitter {
     const logger = this.#logger.child({ epoch });
     const onSkip: SkipHandler = (id, reason) =>
       logger.warn({ registration_id: id, reason }, "skipped a registration");
-    const [members, state, { group_public_key: groupKey }] = await Promise.all([
-      validator.getMembers(epoch - 1),
-      validator.getElectionState(epoch),
-      validator.getSchedule(),
-    ]);
+    const members = await validator.getMembers(epoch - 1);
     // After a rollback or a new genesis, the registry knows registrations or verdicts that do not apply.
     const last = this.#registry;
     const registry =
