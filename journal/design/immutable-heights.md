@@ -27,3 +27,14 @@ The usual limit of eight attempts would let a partition change the bytes. Counti
 
 Two cases remain, and each needs a corrupt record at a height with variants: the peers refuse the chunk, or a `history_sources` server with another seal answers first.
 A start also fetches a hole in the newest epoch forward, by signatures; that epoch has a seal only at its boundary, or if it has several segments.
+
+## Epochs of several segments, and a long copy
+
+One run of `pelagic-bench joining --epochs 35 --epoch-length 300000 --round-interval-ms 4`, on three shared cores: 10.5 million heights in 70 segments.
+
+| step | result |
+| --- | --- |
+| `audit`, `export`, `import`, a relay's copy | 8.6 s, 7.1 s, 14.1 s and 11.6 s; each succeeded |
+| a validator without a disk | ready after 31.5 s without 9,951,200 heights, which it copied in 572 s with 29 MiB; the chain paused meanwhile |
+| 659 of its heights, read late in that copy, half at a segment's edge | 604 equal to a member's, and 55 times 503 `history_unavailable` |
+| a new pruned relay below it and a member | all 70 seals; 40 of 40 heights equal; `audit` and `export` exited with 0 |
