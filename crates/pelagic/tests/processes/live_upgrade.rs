@@ -1,4 +1,4 @@
-//! A running network of release 0.3.0 switches to this build, at each stage of a handoff.
+//! A running network of release 0.3.0 or 0.4.0 switches to this build, at each stage of a handoff.
 
 use std::thread;
 
@@ -62,7 +62,7 @@ fn upgrade_network(binary: &str, upgrade_height: u64, absent_index: Option<usize
 
 #[test]
 #[ignore = "needs PELAGIC_RELEASE_BINARY; scripts/write-stored-data runs it"]
-fn release_0_3_0_switches_at_each_stage_of_a_handoff() {
+fn release_switches_at_each_stage_of_a_handoff() {
     let binary = &std::env::var("PELAGIC_RELEASE_BINARY").expect("PELAGIC_RELEASE_BINARY is not set");
     let heights = [3, SUPPLIED_HANDOFF_OFFSET, SUPPLIED_HANDOFF_OFFSET + 1, EPOCH_LENGTH - 1, EPOCH_LENGTH];
     for upgrade_height in heights {

@@ -150,16 +150,17 @@ impl Snapshot {
         let snapshots = snapshots.chain(
             [PRERELEASE_VERSION, SECOND_PRERELEASE_VERSION].map(|version| (version, SNAPSHOTS_0_2[1])),
         );
-        snapshots.chain(repeat("0.3.0").zip(SNAPSHOTS_0_3)).zip(ports).map(
-            |((version, (name, scenario, step, agreement)), peer_port)| Self {
+        snapshots
+            .chain(["0.3.0", "0.4.0"].into_iter().flat_map(|version| repeat(version).zip(SNAPSHOTS_0_3)))
+            .zip(ports)
+            .map(|((version, (name, scenario, step, agreement)), peer_port)| Self {
                 version,
                 name,
                 scenario,
                 peer_port,
                 step,
                 agreement,
-            },
-        )
+            })
     }
 
     pub fn reserve_ports() -> PortBlock {

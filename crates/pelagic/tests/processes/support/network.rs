@@ -77,10 +77,14 @@ impl Network {
         };
         (0..member_count).for_each(|index| run_keygen(index, ""));
         network.write_genesis();
-        // Earlier releases lack these options.
+        // Before 0.4.0, which has `--founder`, a joiner signed for no chain.
         run_keygen(
             member_count,
-            if binary == CURRENT_BINARY { "--genesis genesis.json --no-staker" } else { "" },
+            if network.run_binary("keygen --help").contains("--founder") {
+                "--genesis genesis.json --no-staker"
+            } else {
+                ""
+            },
         );
         network.write_configs(peer_port);
         network
