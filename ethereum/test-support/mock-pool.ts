@@ -24,11 +24,15 @@ export class MockPool {
   suggestedFee = parseGwei("1");
   /** The lowest priority fee that producers include. */
   requiredFee = parseGwei("1");
+  /** The node's limit on the gas limit times `maxFeePerGas`. */
+  feeCap = parseEther("1");
+  /** The reply to `eth_getTransactionCount`. */
+  nonce = 0;
   isPaused = false;
   pending: Bid | undefined;
   included: Bid | undefined;
   /** The last bid, whether or not the pool has accepted it. */
-  offered: Bid | undefined;
+  offered: (Bid & { nonce?: number; data?: Hex }) | undefined;
   #blockNumber = 1n;
   #callCount = 0;
 
@@ -41,7 +45,7 @@ export class MockPool {
         baseFeePerGas: this.baseFee,
         gasLimit: 30_000_000n,
       }),
-      getTransactionCount: async () => 0,
+      getTransactionCount: async () => this.nonce,
       getChainId: async () => 1,
       estimateGas: async () => ESTIMATED_GAS,
       estimateMaxPriorityFeePerGas: async () => this.suggestedFee,
@@ -79,7 +83,8 @@ export class MockPool {
       gas: bigint;
     };
     const [bid, pending] = [{ maxFeePerGas, maxPriorityFeePerGas }, this.pending];
-    this.offered = bid;
+    this.offered = { ...parseTransaction(text), ...bid };
+    if (gas * maxFeePerGas > this.feeCap) refuseTransaction("the fee is above the cap");
     if (gas * maxFeePerGas > this.balance) refuseTransaction("insufficient funds");
     const names = ["maxFeePerGas", "maxPriorityFeePerGas"] as const;
     if (pending && names.some((name) => bid[name] * 10n < pending[name] * 11n))

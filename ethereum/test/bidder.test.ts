@@ -46,7 +46,7 @@ class Market {
 for (const [suggestedGwei, minimumGwei, isRefusing, maxBidCount] of [
   ["1", "2", true, 2],
   ["0", "2", true, 5],
-  ["0.001", "25", true, 10],
+  ["0.001", "9", true, 10],
   ["0", "2", false, 8],
 ] as const) {
   test(`reaches and remembers ${minimumGwei} gwei from a suggestion of ${suggestedGwei}, if low bids are ${isRefusing ? "refused" : "ignored"}`, () => {
@@ -66,7 +66,7 @@ for (const [suggestedGwei, minimumGwei, isRefusing, maxBidCount] of [
 }
 
 test("pays a fee that one nonce needed only once", () => {
-  const market = new Market({ minimumFee: parseGwei("30") });
+  const market = new Market({ minimumFee: parseGwei("9") });
   market.spendNonce();
   market.minimumFee = 0n;
   assert.deepEqual(market.spendNonce(), [market.suggestedFee]);

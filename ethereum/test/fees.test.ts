@@ -9,9 +9,11 @@ const GWEI = parseGwei("1");
 test("raises the priority fee only to its own limit, and then allows any base fee", () => {
   for (const [suggestedGwei, maxPriorityFee, expectedGwei] of [
     [1n, undefined, 5n],
-    [30n, undefined, 60n],
+    [4n, undefined, 8n],
+    [30n, undefined, 10n],
+    [30n, 60n * GWEI, 60n],
     [1n, 2n * GWEI, 2n],
-    [500n, undefined, 100n],
+    [500n, 500n * GWEI, 100n],
   ] as const) {
     const market = { baseFee: GWEI, priorityFee: suggestedGwei * GWEI };
     const limits = { maxFee: 100n * GWEI, maxPriorityFee };
@@ -52,7 +54,7 @@ test("offers the market's price first, and the limits only after a timeout and w
   const affordableFee = 20n * GWEI;
   const first = computeBid(market, limits, undefined, { affordableFee });
   assert.deepEqual(first, { maxFeePerGas: 3n * GWEI, maxPriorityFeePerGas: (GWEI * 10n) / 11n });
-  const expected = { maxFeePerGas: affordableFee, maxPriorityFeePerGas: GWEI };
+  const expected = { maxFeePerGas: affordableFee, maxPriorityFeePerGas: (GWEI * 10n) / 11n };
   assert.deepEqual(computeBid(market, limits, first, { affordableFee }), expected);
   const options = { affordableFee, expiredPriorityFee: first.maxPriorityFeePerGas };
   assert.deepEqual(computeBid(market, limits, undefined, options), expected);

@@ -104,11 +104,11 @@ test("succeeds when the transaction that it has replaced is included", async (co
   await relayer.waitForOutput(/(recorded a height)/);
 });
 
-/** Suggests a priority fee of 8 gwei until a transaction is sent, and then of 2. */
+/** Suggests a priority fee of 7 gwei until a transaction is sent, and then of 2. */
 function createFallingSuggestion(provider: Provider): Behavior {
   return (exchange) => {
     if (exchange.request.method !== "eth_maxPriorityFeePerGas") return forwardRequest(exchange);
-    const suggestion = parseGwei(listTransactions(provider).length === 0 ? "8" : "2");
+    const suggestion = parseGwei(listTransactions(provider).length === 0 ? "7" : "2");
     return sendJson(exchange.response, { result: numberToHex(suggestion) });
   };
 }
@@ -119,7 +119,7 @@ test("raises a pending bid's priority fee after the suggestion has fallen", asyn
   provider.behavior = createFallingSuggestion(provider);
   startRelayer({ "inclusion-timeout-ms": 100 });
   const replacement = await waitUntil("a replacement", () => listTransactions(provider)[1]);
-  assert.equal(replacement.maxPriorityFeePerGas, parseGwei("10") + 1n);
+  assert.equal(replacement.maxPriorityFeePerGas, parseGwei("8.75") + 1n);
 });
 
 test("outbids an earlier process after the suggestion has fallen, and then keeps its limit", async (context) => {

@@ -21,15 +21,15 @@ async function exhaustBalance(limits: FeeLimits, conditions: Partial<MockPool>) 
   return { pool, sender };
 }
 
-for (const [ether, baseGwei] of [
-  ["1", "96"],
-  ["0.02", "40"],
+for (const [ether, baseGwei, expectedGwei] of [
+  ["1", "96", "10"],
+  ["0.02", "40", "9.09090909"],
 ] as const) {
   test(`replaces an earlier process's bid that the balance limited, with ${ether} ether at a base fee of ${baseGwei}`, async () => {
     const { pool } = await exhaustBalance(DEFAULT_LIMITS, { isPaused: true });
     Object.assign(pool, { balance: parseEther(ether), baseFee: parseGwei(baseGwei) });
     await pool.runTimeouts(pool.createSender(DEFAULT_LIMITS), TIMEOUT_COUNT);
-    assert.equal(pool.included?.maxPriorityFeePerGas, parseGwei("10"));
+    assert.equal(pool.included?.maxPriorityFeePerGas, parseGwei(expectedGwei));
   });
 }
 
@@ -68,20 +68,25 @@ test("replaces a bid under an explicit priority limit after the base fee has out
   assert.ok(pool.included);
 });
 
-test("offers the whole explicit priority limit with a low balance if producers require it", async () => {
+test("offers the whole explicit priority limit once the balance covers the fee limit", async () => {
   const requiredFee = EXPLICIT_LIMITS.maxPriorityFee;
   const pool = Object.assign(new MockPool(), { balance: LOW_BALANCE, requiredFee });
-  await pool.runTimeouts(pool.createSender(EXPLICIT_LIMITS), TIMEOUT_COUNT);
-  assert.ok(pool.included);
+  const sender = pool.createSender(EXPLICIT_LIMITS);
+  await pool.runTimeouts(sender, TIMEOUT_COUNT);
+  await assert.rejects(
+    sender.applyOperation(async () => ({ data: "0x" })),
+    /the balance covers no higher fee/,
+  );
+  pool.balance = parseEther("1");
+  await pool.runTimeouts(sender, 1);
+  assert.equal(pool.included?.maxPriorityFeePerGas, requiredFee);
 });
 
-test("replaces a bid that the balance limited while producers required more than the explicit limit", {
-  todo: "expected to fail: only that bid shows that the limit is too low, and no replacement is within it",
-}, async () => {
+test("replaces a bid that the balance limited while producers required more than the explicit limit", async () => {
   const { pool, sender } = await exhaustBalance(EXPLICIT_LIMITS, { requiredFee: parseGwei("3") });
   pool.balance = parseEther("1");
   await pool.runTimeouts(sender, TIMEOUT_COUNT);
-  assert.ok(pool.included);
+  assert.equal(pool.included?.maxPriorityFeePerGas, EXPLICIT_LIMITS.maxPriorityFee);
 });
 
 test("doubles the default priority limit only once after a restart on a paused chain", async () => {
@@ -94,9 +99,47 @@ test("doubles the default priority limit only once after a restart on a paused c
   assert.ok(pool.included && pool.included.maxPriorityFeePerGas <= parseGwei("10"));
 });
 
-test("outbids an earlier process's priority fee of several times the default limit", async () => {
+test("outbids an earlier process's priority fee of several times the default limit, under an explicit one", async () => {
   const pending = { maxFeePerGas: parseGwei("35"), maxPriorityFeePerGas: parseGwei("30") };
   const pool = Object.assign(new MockPool(), { pending, baseFee: parseGwei("40") });
-  await pool.runTimeouts(pool.createSender(DEFAULT_LIMITS), TIMEOUT_COUNT);
+  await pool.runTimeouts(
+    pool.createSender({ ...DEFAULT_LIMITS, maxPriorityFee: parseGwei("40") }),
+    TIMEOUT_COUNT,
+  );
   assert.equal(pool.included?.maxPriorityFeePerGas, parseGwei("40"));
+});
+
+for (const [cause, conditions] of [
+  ["refuses every bid", { feeCap: 0n }],
+  ["suggests 90 gwei", { suggestedFee: parseGwei("90") }],
+  ["reports a rising balance", { balance: parseEther("0.002") }],
+] as const) {
+  test(`offers a priority fee of at most 10 gwei by default if the endpoint ${cause}`, async () => {
+    const pool = Object.assign(new MockPool(), { requiredFee: parseGwei("99") }, conditions);
+    const sender = pool.createSender(DEFAULT_LIMITS);
+    for (let index = 0; index < 2 * TIMEOUT_COUNT; index++) {
+      await pool.runTimeouts(sender, 1);
+      assert.ok(pool.offered && pool.offered.maxPriorityFeePerGas <= parseGwei("10"));
+      pool.balance = (pool.balance * 112n) / 100n;
+    }
+  });
+}
+
+test("returns to the market's fee after a node's fee cap has refused every bid", async () => {
+  const conditions = { feeCap: parseEther("0.01"), baseFee: parseGwei("45") };
+  const pool = Object.assign(new MockPool(), conditions);
+  const sender = pool.createSender(DEFAULT_LIMITS);
+  await pool.runTimeouts(sender, TIMEOUT_COUNT);
+  pool.baseFee = parseGwei("1");
+  await pool.runTimeouts(sender, TIMEOUT_COUNT);
+  assert.equal(pool.included?.maxPriorityFeePerGas, pool.suggestedFee);
+});
+
+test("sends no empty transfer after the endpoint has repeated a false nonce", async () => {
+  const pool = Object.assign(new MockPool(), { nonce: 1_000_000, isPaused: true });
+  const sender = pool.createSender(DEFAULT_LIMITS);
+  await pool.runTimeouts(sender, 1);
+  pool.nonce = 0;
+  await pool.runTimeouts(sender, 1);
+  assert.deepEqual([pool.offered?.nonce, pool.offered?.data], [0, "0x00000001"]);
 });

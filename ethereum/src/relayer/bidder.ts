@@ -2,7 +2,7 @@
  * Chooses each bid of one account from the outcomes of the earlier ones. It has no I/O, and never
  * reads an endpoint's wording, on which execution clients do not agree.
  */
-import { type Bid, computeBid, type FeeLimits, isAtPriorityLimit } from "./fees.ts";
+import { type Bid, computeBid, type FeeLimits, isAtPriorityLimit, isHighestBid } from "./fees.ts";
 
 /** How long a fee that two nonces needed is offered first, before the suggestion is tried again. */
 export const PROBE_INTERVAL_MS = 600_000;
@@ -51,7 +51,7 @@ export class Bidder {
   }
 
   createOffer(request: BidRequest): Offer {
-    const { baseFee, blockNumber, suggestedFee, affordableFee, timeMs } = request;
+    const { baseFee, suggestedFee, affordableFee, timeMs } = request;
     const replaced = this.#getReplaced(request);
     const isProbe = !replaced && timeMs >= (this.#required?.probeTimeMs ?? Infinity);
     const required = isProbe ? undefined : this.#required;
@@ -63,7 +63,6 @@ export class Bidder {
     const bid = computeBid({ baseFee, priorityFee: marketFee }, this.#limits, replaced?.bid, {
       affordableFee,
       expiredPriorityFee: this.#expired?.bid.maxPriorityFeePerGas,
-      isPaused: replaced && blockNumber <= replaced.request.blockNumber,
       isRefused: replaced?.isRefused,
       requiredPriorityFee: required?.priorityFee,
     });
@@ -74,6 +73,11 @@ export class Bidder {
   recordExpiry({ request, bid, marketFee }: Offer, wasRefused: boolean): void {
     const replaced = this.#getReplaced(request);
     const isRefused = wasRefused && replaced?.isRefused !== false;
+    if (isRefused && isHighestBid(bid, this.#limits)) {
+      // The cause may be a fee that is too high, as for a node's fee cap, so the bids start again.
+      this.#expired = undefined;
+      return;
+    }
     // Otherwise a replacement would gain nothing, and the pending bid may be at `maxFee`.
     const canBeIncluded = request.baseFee + request.suggestedFee <= bid.maxFeePerGas;
     // The pool's minimum or an earlier process's bid exceeds the limit, and no standard method

@@ -140,7 +140,7 @@ function addDestinationOptions(command: Command): Command {
     .option("--max-fee-gwei <GWEI>", "the highest fee per gas to offer", validateFee, "100")
     .option(
       "--max-priority-fee-gwei <GWEI>",
-      "the highest priority fee per gas (default: 5, or twice the endpoint's suggestion if higher)",
+      "the highest priority fee per gas (default: 5, and up to 10 if the endpoint asks for more)",
       validateFee,
     )
     .option(

@@ -3,6 +3,8 @@ import { parseGwei } from "viem";
 
 /** Without an explicit limit, the priority fee can rise to this, or to twice the suggested one. */
 const DEFAULT_MAX_PRIORITY_FEE = parseGwei("5");
+/** Suggestions and refusals come from an untrusted server, so they raise the default only to this. */
+const DEFAULT_PRIORITY_FEE_CEILING = parseGwei("10");
 /** A replacement adds at least this part of the priority limit, since the suggestion may be 0. */
 const MIN_RAISE_DIVISOR = 16n;
 
@@ -27,8 +29,6 @@ export interface BidOptions {
   readonly affordableFee?: bigint;
   /** The priority fee of the last bid, of any nonce, that was not included in time. */
   readonly expiredPriorityFee?: bigint;
-  /** Whether the chain has had no block since `replaced` was sent. */
-  readonly isPaused?: boolean;
   /** Whether the endpoint has refused `replaced`. The priority fee then doubles. */
   readonly isRefused?: boolean;
   /** The priority fee that an earlier nonce needed. */
@@ -39,10 +39,8 @@ export interface BidOptions {
  * Returns the market's price, and at least 25% more than `replaced`, within `limits`.
  *
  * Execution clients require a replacement to raise both fees by 10%. So a bid either leaves that
- * margin below both limits, or is the last one for its nonce, and offers both limits.
- *
- * The balance lowers the fee limit, and after funding the default priority limit rises by the margin.
- * An explicit one cannot, so a bid is then lowered only on a running chain, and not below the market's price.
+ * margin below `limits.maxFee` and the priority fee's ceiling, or offers all of `limits.maxFee`.
+ * That includes a bid that the balance lowers, which a funded account can therefore always replace.
  */
 export function computeBid(
   market: FeeMarket,
@@ -50,7 +48,7 @@ export function computeBid(
   replaced?: Bid,
   options: BidOptions = {},
 ): Bid {
-  const { affordableFee = limits.maxFee, expiredPriorityFee = -1n, isPaused } = options;
+  const { affordableFee = limits.maxFee, expiredPriorityFee = -1n } = options;
   const raiseFee = (name: keyof Bid): bigint => (replaced ? (replaced[name] * 5n) / 4n + 1n : 0n);
   const maxPriorityFee = computeMaxPriorityFee(market.priorityFee, limits);
   const replacedPriorityFee = replaced?.maxPriorityFeePerGas ?? 0n;
@@ -63,14 +61,14 @@ export function computeBid(
   ].reduce(getMaximum);
   // Twice the base fee covers five full blocks.
   const fee = getMaximum(2n * market.baseFee + priorityFee, raiseFee("maxFeePerGas"));
-  const isExplicit = limits.maxPriorityFee !== undefined;
-  const canLower = isExplicit
-    ? !isPaused && 2n * market.baseFee + getMinimum(priorityFee, maxPriorityFee) <= affordableFee
-    : market.baseFee < (affordableFee * 10n) / 11n;
-  // Otherwise the endpoint reports the insufficient funds.
-  const maxFee = canLower ? getMinimum(affordableFee, limits.maxFee) : limits.maxFee;
-  const replaceableFee = (maxFee * 10n) / 11n;
-  const replaceablePriorityFee = (maxPriorityFee * 10n) / 11n;
+  // If the balance does not cover the base fee, the endpoint reports the insufficient funds.
+  const isLowered = affordableFee < limits.maxFee && market.baseFee < subtractMargin(affordableFee);
+  const maxFee = isLowered
+    ? getMinimum(affordableFee, subtractMargin(limits.maxFee))
+    : limits.maxFee;
+  const ceiling = isLowered ? subtractMargin(getCeiling(limits)) : getCeiling(limits);
+  const replaceableFee = subtractMargin(maxFee);
+  const replaceablePriorityFee = subtractMargin(maxPriorityFee);
   // If producers ignore `replaceablePriorityFee`, trying it for each nonce would cost each a timeout.
   const isLast = replaced
     ? priorityFee > replaceablePriorityFee || fee > replaceableFee
@@ -80,12 +78,11 @@ export function computeBid(
   const addMargin = (name: keyof Bid): bigint =>
     replaced ? (replaced[name] * 11n + 9n) / 10n : 0n;
   const canOutbid = addMargin("maxFeePerGas") <= maxFee;
-  const lastPriorityFee =
-    canOutbid && !isExplicit
-      ? getMaximum(maxPriorityFee, addMargin("maxPriorityFeePerGas"))
-      : maxPriorityFee;
+  const lastPriorityFee = canOutbid
+    ? getMaximum(maxPriorityFee, addMargin("maxPriorityFeePerGas"))
+    : maxPriorityFee;
   const offeredPriorityFee = isLast
-    ? lastPriorityFee
+    ? getMinimum(lastPriorityFee, ceiling)
     : getMinimum(priorityFee, replaceablePriorityFee);
   return { maxFeePerGas, maxPriorityFeePerGas: getMinimum(offeredPriorityFee, maxFeePerGas) };
 }
@@ -95,17 +92,32 @@ export function isAtPriorityLimit(bid: Bid, marketFee: bigint, limits: FeeLimits
   return bid.maxPriorityFeePerGas >= computeMaxPriorityFee(marketFee, limits);
 }
 
+/** Returns whether no market and no refusal can lead to a higher bid than `bid`. */
+export function isHighestBid(bid: Bid, limits: FeeLimits): boolean {
+  return bid.maxFeePerGas >= limits.maxFee && bid.maxPriorityFeePerGas >= getCeiling(limits);
+}
+
 function computeMaxPriorityFee(marketFee: bigint, limits: FeeLimits): bigint {
   return getMinimum(
-    limits.maxFee,
+    getCeiling(limits),
     limits.maxPriorityFee ?? getMaximum(DEFAULT_MAX_PRIORITY_FEE, 2n * marketFee),
   );
 }
 
-function getMinimum(left: bigint, right: bigint): bigint {
+/** Returns the highest priority fee of any bid. No reply of a server changes it. */
+function getCeiling(limits: FeeLimits): bigint {
+  return getMinimum(limits.maxFee, limits.maxPriorityFee ?? DEFAULT_PRIORITY_FEE_CEILING);
+}
+
+/** Returns the highest fee that a replacement at `limit` outbids. */
+function subtractMargin(limit: bigint): bigint {
+  return (limit * 10n) / 11n;
+}
+
+export function getMinimum(left: bigint, right: bigint): bigint {
   return left < right ? left : right;
 }
 
-function getMaximum(left: bigint, right: bigint): bigint {
+export function getMaximum(left: bigint, right: bigint): bigint {
   return left > right ? left : right;
 }

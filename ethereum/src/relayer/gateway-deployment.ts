@@ -37,8 +37,10 @@ export async function deployGateways(
   };
   // Both addresses are immutable, so the second is computed before it exists.
   const from = destination.sender.address;
-  const nonce = BigInt(await destination.rpc.getTransactionCount({ address: from }));
-  const expected = getContractAddress({ from, nonce });
+  const nonce = await readConfirmed("the account's nonce", () =>
+    destination.rpc.getTransactionCount({ address: from }),
+  );
+  const expected = getContractAddress({ from, nonce: BigInt(nonce) });
   const sourceGateway = await sourceDeployment.deployContract(
     encodeGateway(source, destinationId, expected, sourceClient),
   );

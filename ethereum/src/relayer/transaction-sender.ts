@@ -10,6 +10,7 @@
  *   therefore yields a used nonce, and cannot cause a second payment.
  * - No call is sent below an earlier call's nonce, with which the same one may be pending. If a
  *   reorganization frees such a nonce, an empty transfer takes it, or the call that it had.
+ *   That holds for up to `MAX_NONCE_GAP` nonces, which bounds the cost of a false one.
  */
 import { setTimeout } from "node:timers/promises";
 import {
@@ -24,14 +25,15 @@ import {
   RpcRequestError,
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
-import type { BlockSelector } from "../rpc.ts";
+import { type BlockSelector, readConfirmed } from "../rpc.ts";
 import { Bidder, type Offer } from "./bidder.ts";
-import type { FeeLimits } from "./fees.ts";
+import { type FeeLimits, getMaximum, getMinimum } from "./fees.ts";
 
 const MIN_POLL_DELAY_MS = 10;
 const MAX_POLL_DELAY_MS = 500;
 /** How often one call lets another transaction use the nonce that it chose. */
 const MAX_ATTEMPT_COUNT = 5;
+const MAX_NONCE_GAP = 8;
 const RESEND_INTERVAL_MS = 1000;
 /** EIP-7825. */
 const MAX_TRANSACTION_GAS = 1n << 24n;
@@ -46,7 +48,7 @@ export interface AccountState {
   readonly block: BlockSelector;
   readonly blockNumber: bigint;
   readonly baseFee: bigint;
-  /** The highest gas limit of a transaction. */
+  /** The highest gas limit of a transaction that leaves room for others in a block. */
   readonly maxGas: bigint;
   /** The lowest unused nonce at that block. */
   readonly nonce: number;
@@ -108,6 +110,7 @@ export class TransactionSender {
           `${attemptCount} attempts had no effect: the endpoint lags, or another program uses ${this.address}`,
         );
       }
+      if (this.#highestSentNonce - state.nonce > MAX_NONCE_GAP) this.#highestSentNonce = 0;
       if (state.nonce < this.#highestSentNonce && !call.isResend) {
         await this.#spendNonce({ to: this.address, data: "0x" }, state);
         continue;
@@ -130,8 +133,10 @@ export class TransactionSender {
     if (baseFee === null)
       throw new Problem("rpc_failed", "the latest block has no EIP-1559 base fee");
     const block = { blockHash, requireCanonical: true } as const;
-    const nonce = await this.#rpc.getTransactionCount({ address: this.address, ...block });
-    const maxGas = gasLimit < MAX_TRANSACTION_GAS ? gasLimit : MAX_TRANSACTION_GAS;
+    const nonce = await readConfirmed("the account's nonce", () =>
+      this.#rpc.getTransactionCount({ address: this.address, ...block }),
+    );
+    const maxGas = getMinimum((gasLimit * 7n) / 8n, MAX_TRANSACTION_GAS);
     return { block, blockNumber, baseFee, maxGas, nonce };
   }
 
@@ -141,7 +146,8 @@ export class TransactionSender {
     const { account, inclusionTimeoutMs } = this.#options;
     const { block, blockNumber, baseFee, maxGas, nonce } = state;
     const [chainId, estimatedGas, suggestedFee, balance] = await Promise.all([
-      this.#rpc.getChainId(),
+      // A signature for another chain would be valid there.
+      readConfirmed("the chain id", () => this.#rpc.getChainId()),
       this.#rpc.estimateGas({ ...call, account: account.address, blockNumber, prepare: false }),
       this.#rpc.estimateMaxPriorityFeePerGas(),
       this.#rpc.getBalance({ address: account.address, ...block }),
@@ -149,7 +155,7 @@ export class TransactionSender {
     // EIP-1898 does not cover the estimate, so it can be from another fork. A contract's first
     // submission costs 27% more than a repeated one.
     const paddedGas = estimatedGas + (gasMargin ?? estimatedGas / 3n);
-    const gas = paddedGas > maxGas && estimatedGas <= maxGas ? maxGas : paddedGas;
+    const gas = getMaximum(estimatedGas, getMinimum(paddedGas, maxGas));
     // Rollups also charge the balance for a transaction's data.
     const affordableFee = (balance * 9n) / (10n * gas + 1n);
     const request = { nonce, blockNumber, baseFee, suggestedFee, affordableFee };
@@ -233,6 +239,9 @@ function describeOffer({ bid, request }: Offer, refusal: BaseError | undefined):
   return (
     `at up to ${formatGwei(bid.maxFeePerGas)} gwei per gas, with a priority fee of ` +
     formatGwei(bid.maxPriorityFeePerGas) +
+    (request.suggestedFee > bid.maxPriorityFeePerGas
+      ? `; the endpoint suggests ${formatGwei(request.suggestedFee)}, see --max-priority-fee-gwei`
+      : "") +
     (bid.maxFeePerGas === request.affordableFee ? "; the balance covers no higher fee" : "") +
     (refusal ? `; the endpoint answered: ${describeError(refusal)}` : "")
   );
