@@ -85,7 +85,7 @@ export class Service {
     return new Gauge({ name, help, labelNames, registers: [this.#registry] });
   }
 
-  /** From then on, a stop signal is a success. No service stores anything, so it exits at once. */
+  /** From then on, a stop signal is a success. No service has unsaved state, so it exits at once. */
   async startListening({ host, port }: ListenAddress): Promise<void> {
     for (const signal of STOP_SIGNALS) {
       process.prependListener(signal, () => {

@@ -21,6 +21,15 @@ contract TestEndpoint {
         for (uint256 index = 0; index < count; index++) gateway.sendMessage(recipient, hex"00", new bytes[](0));
     }
 
+    /// Makes `calls` of `gateway` in one large receipt.
+    function callWithPadding(address gateway, bytes[] memory calls, uint256 paddingSize) external {
+        emit Padding(new bytes(paddingSize));
+        for (uint256 index = 0; index < calls.length; index++) {
+            (bool isSuccess,) = gateway.call(calls[index]);
+            require(isSuccess);
+        }
+    }
+
     function emitLog(bytes32 firstTopic, bytes32 secondTopic, bytes memory data) external {
         assembly {
             log2(add(data, 32), mload(data), firstTopic, secondTopic)

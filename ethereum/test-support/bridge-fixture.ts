@@ -14,7 +14,11 @@ import {
 } from "viem";
 import { startCertifiedChain } from "../../clients/provider/test/certified-chain.ts";
 import { compileContract } from "../../clients/provider/test/contracts.ts";
-import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
+import {
+  createTemporaryDirectory,
+  type Scope,
+  waitUntil,
+} from "../../clients/test-support/helpers.ts";
 import { deployTokens, formatAddress } from "../../examples/token-bridge/token.ts";
 import { MESSAGE_TOPICS } from "../src/relayer/messages/message.ts";
 import { type Anvil, FUNDED_KEY, startAnvil } from "./anvil.ts";
@@ -53,14 +57,17 @@ export async function deployArtifact(
   return { abi: artifact.abi, address: receipt.contractAddress as Address };
 }
 
-export async function createBridgeFixture(scope: Scope) {
+export async function createBridgeFixture(scope: Scope, firstHeight = 1) {
   const [source, destination] = await Promise.all([
     startCertifiedChain(scope, { "gas-limit": 400_000_000 }),
     startAnvil(scope, { "chain-id": DESTINATION_ID }),
   ]);
   await source.anvil.client.setAutomine(true);
   const commonOptions = {
-    anchor: writeTemporaryFile(scope, JSON.stringify(source.anchor)),
+    anchor: writeTemporaryFile(
+      scope,
+      JSON.stringify({ ...source.anchor, first_height: firstHeight }),
+    ),
     "source-rpc-url": source.anvil.url,
     "rpc-url": destination.url,
     "private-key-file": writeTemporaryFile(scope, FUNDED_KEY),
@@ -156,6 +163,7 @@ export async function createBridgeFixture(scope: Scope) {
         "rpc-url": destinationProxy.url,
         url: source.endpoint,
         gateway: inbox.address,
+        "state-directory": createTemporaryDirectory(relayerScope),
         ...options,
       }),
   };

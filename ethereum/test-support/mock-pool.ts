@@ -48,7 +48,7 @@ export class MockPool {
       getTransactionCount: async () => this.nonce,
       getChainId: async () => 1,
       estimateGas: async () => ESTIMATED_GAS,
-      estimateMaxPriorityFeePerGas: async () => this.suggestedFee,
+      request: async () => numberToHex(this.suggestedFee),
       getBalance: async () => this.balance,
       sendRawTransaction: async (request: { serializedTransaction: Hex }) =>
         this.#addTransaction(request.serializedTransaction),

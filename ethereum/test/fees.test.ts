@@ -77,6 +77,12 @@ test("a bid that the balance limits can be replaced once the account is funded",
   }
 });
 
+test("leaves more than 10% below limits that are multiples of 11", () => {
+  const limits = { maxFee: 110n * GWEI, maxPriorityFee: 11n * GWEI };
+  const bid = computeBid({ baseFee: 100n * GWEI, priorityFee: 20n * GWEI }, limits);
+  assert.deepEqual(bid, { maxFeePerGas: 100n * GWEI - 1n, maxPriorityFeePerGas: 10n * GWEI - 1n });
+});
+
 test("lowers no bid below the base fee", () => {
   const market = { baseFee: 16n * GWEI, priorityFee: GWEI };
   for (const affordableGwei of [15n, 17n, 18n]) {

@@ -58,7 +58,7 @@ function deliverMessage(proof: LogProof, options: object = {}) {
 
 function encodeBlock(proofs: LogProof[]) {
   const [{ height, header }] = proofs as [LogProof];
-  return encodeSegment({ firstHeight: height, messages: decodeMessages(proofs) }, [header]);
+  return encodeSegment({ firstHeight: height, messages: decodeMessages(proofs, height) }, [header]);
 }
 
 test("mints a token once, however often its message is proved", async () => {

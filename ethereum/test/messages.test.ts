@@ -1,9 +1,14 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import type { LogProof } from "pelagic-provider";
 import { type Address, pad, parseEther, toHex } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
-import { createFileScope, waitUntil } from "../../clients/test-support/helpers.ts";
+import {
+  createFileScope,
+  createTemporaryDirectory,
+  waitUntil,
+} from "../../clients/test-support/helpers.ts";
 import { listIntegers, TestChain } from "../../clients/test-support/test-chain.ts";
 import { Budget } from "../src/relayer/messages/budget.ts";
 import { FUNDED_KEY } from "../test-support/anvil.ts";
@@ -148,13 +153,18 @@ test("delivers in one transaction beside recipients that use all gas only after 
   assert.equal(listTransactions(destinationProxy).length, 1);
 });
 
-test("stops at its daily budget under a flood, and continues once it is funded", async (context) => {
+test("stops at its daily budget under a flood, also after a restart, and continues once it is funded", async (context) => {
   for (const _ of listIntegers(0, 30)) await sendMessage(PAYLOADS.burnGas);
   const proofs = await finalizeMessages();
   const balance = parseEther("0.01");
   await client.setBalance({ ...RELAYER, value: balance });
   await client.mine({ blocks: 1 });
-  await startRelayer(context).waitForProblem("budget_exhausted");
+  const options = { "state-directory": createTemporaryDirectory(context) };
+  const earlier = startRelayer(context, options);
+  await earlier.waitForProblem("budget_exhausted");
+  await earlier.stopProcess("SIGKILL");
+  await startRelayer(context, options).waitForProblem("budget_exhausted");
+  assert.deepEqual(listTransactions(destinationProxy), []);
   // The last transaction can exceed the budget by one message.
   assert.ok((await client.getBalance(RELAYER)) > (balance * 70n) / 100n);
   assert.equal(await getStatus(proofs.at(-1) as LogProof), PENDING);
@@ -163,8 +173,8 @@ test("stops at its daily budget under a flood, and continues once it is funded",
   await waitForDelivery(proofs);
 });
 
-test("renews the budget a day after the balance was highest", () => {
-  const [budget, hourMs] = [new Budget(20), 3_600_000];
+test("renews the budget a day after the balance was highest", (context) => {
+  const [file, hourMs] = [join(createTemporaryDirectory(context), "budget.json"), 3_600_000];
   const samples = [
     [100n, 0],
     [85n, 1],
@@ -173,9 +183,14 @@ test("renews the budget a day after the balance was highest", () => {
     [80n, 26],
   ] as const;
   const allowances = samples.map(([balance, hours]) =>
-    budget.computeAllowance(balance, hours * hourMs),
+    new Budget(20, file).computeAllowance(balance, hours * hourMs),
   );
   assert.deepEqual(allowances, [20n, 5n, 0n, 12n, 16n]);
+  assert.throws(
+    () => new Budget(20, writeTemporaryFile(context, "{")),
+    /--state-directory: invalid content/,
+  );
+  assert.throws(() => new Budget(20, join(file, "a", "b")), /--state-directory: ENOTDIR/);
 });
 
 test("delivers past a block that the source server lacks or falsifies", async (context) => {

@@ -40,7 +40,7 @@ test("replaces its bid after fundings that each cover less than the margin", asy
     pool.balance = parseEther(ether);
     await pool.runTimeouts(sender, 2);
   }
-  assert.equal(pool.included?.maxPriorityFeePerGas, parseGwei("5.5"));
+  assert.equal(pool.included?.maxPriorityFeePerGas, parseGwei("5.5") + 1n);
 });
 
 test("replaces a bid under an explicit priority limit once a paused chain resumes and the account is funded", async () => {
@@ -115,7 +115,8 @@ for (const [cause, conditions] of [
   ["reports a rising balance", { balance: parseEther("0.002") }],
 ] as const) {
   test(`offers a priority fee of at most 10 gwei by default if the endpoint ${cause}`, async () => {
-    const pool = Object.assign(new MockPool(), { requiredFee: parseGwei("99") }, conditions);
+    const pool = new MockPool();
+    Object.assign(pool, { requiredFee: parseGwei("99") }, conditions);
     const sender = pool.createSender(DEFAULT_LIMITS);
     for (let index = 0; index < 2 * TIMEOUT_COUNT; index++) {
       await pool.runTimeouts(sender, 1);

@@ -1,6 +1,10 @@
 /** Moves a token from a chain that four validators certify to another chain. See docs/bridges.md. */
 import { formatEther, parseEther } from "viem";
-import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
+import {
+  createTemporaryDirectory,
+  type Scope,
+  waitUntil,
+} from "../../clients/test-support/helpers.ts";
 import { FUNDED_KEY, startAnvil } from "../../ethereum/test-support/anvil.ts";
 import { ServiceProcess, writeTemporaryFile } from "../../ethereum/test-support/service.ts";
 import { SOURCE_CHAIN_ID, startSourceChain } from "./network.ts";
@@ -36,6 +40,7 @@ async function runExample(scope: Scope): Promise<void> {
     url: source.nodeUrls,
     gateway: gateways.destination_gateway,
     sender: sourceToken.address,
+    "state-directory": createTemporaryDirectory(scope),
   }).waitUntilReady();
 
   const getBalance = (): Promise<bigint> =>

@@ -47,3 +47,13 @@ requires. The pool then accepts only 110% of that, and no field of a transaction
 
 An empty transfer at 110% would pay about a tenth of the stuck bid's priority fees in all. It was not built: the option limits the fee per gas,
 and an operator's guard that is exceeded silently is worse than a stall that is reported.
+
+## Closed by giving up the other case
+
+The two cases above cannot be told apart, so one of them must wait. The stuck bid was the worse one: no funding cured it, and it broke the rule that every other bid keeps.
+Now a bid that the balance lowers stays at 10/11 of both ceilings, so a funded account can always replace it. The rules for explicit limits and paused chains are deleted.
+
+- **Cost.** If producers require more than 10/11 of an explicit limit, an account that does not cover `--max-fee-gwei` sends nothing that they include. It reports
+  "the balance covers no higher fee", and funding it, or lowering that option, ends the wait. The test of that case now asserts this, and the expected failure is an ordinary test.
+- **Considered.** An empty transfer with both limits, which a poor account can afford, would show that the limit suffices. But the next bid is stuck again if the requirement
+  and the base fee then rise together, as they do in congestion.

@@ -36,7 +36,7 @@ Whole transactions that mint an `ExampleToken`, from `ethereum/bench/messages.ts
 | The destination is not certified | Its gateway refuses to send | One symmetric gateway: a token sent back would be burned |
 | A flood | A floor below the day's highest balance, `--sender`, and a limit per message | A fee in `msg.value`, which OpenZeppelin's `ERC20Crosschain` cannot pass. A budget in ether, which has no default for every chain |
 
-A restart resets the budget, since the relayer stores nothing. A flood within the limits delays other senders.
+A restart reset the budget until [bug 168](../bugs/168-drained-relayer.md). A flood within the limits delays other senders.
 
 ## Finding messages
 

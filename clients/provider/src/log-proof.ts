@@ -51,11 +51,16 @@ export async function proveBlockLogs(
   { headers, blocks }: FinalChain,
   header: Header,
   logs: readonly RpcLog[],
+  certifiedHeight = header.height,
 ): Promise<LogProof[]> {
+  if (certifiedHeight < header.height) {
+    const message = `certifiedHeight is ${certifiedHeight}, expected at least ${header.height}`;
+    throw new ProviderError("invalid_params", message);
+  }
   if (logs.length === 0) return [];
   const [receipts, { encoded }] = await Promise.all([
     blocks.listReceipts(header),
-    headers.getCertificate(header.height),
+    headers.getCertificate(certifiedHeight),
   ]);
   const [certificate, points] = encodeCertificateArguments(encoded, { includeReceipt: true });
   const block = {

@@ -36,13 +36,17 @@ export interface VerifiedProvider {
   waitForFinalReceipt(hash: string, options?: WaitOptions): Promise<FinalReceipt>;
   /** `logIndex` is the log's field of that name, which counts through the block. */
   proveLog(hash: string, logIndex: bigint | number | string): Promise<LogProof>;
-  /** Proves every log of one final block that matches the filter, as in `eth_getLogs`. */
+  /**
+   * Proves every log of one final block that matches the filter, as in `eth_getLogs`. With
+   * `certifiedHeight`, the certificate is that descendant's, and a verifier needs the headers up to it.
+   */
   proveBlockLogs(
     height: bigint | number | string,
     filter?: {
       readonly address?: string | readonly string[];
       readonly topics?: readonly unknown[];
     },
+    certifiedHeight?: bigint | number | string,
   ): Promise<LogProof[]>;
 }
 
@@ -68,11 +72,17 @@ export function createVerifiedProvider(options: ProviderOptions): VerifiedProvid
       runRequest(() =>
         proveLog(chain, HASH.parse(hash, "hash"), parseInteger(logIndex, "logIndex")),
       ).then(restoreIntegers),
-    async proveBlockLogs(height, criteria = {}) {
+    async proveBlockLogs(height, criteria = {}, certifiedHeight = height) {
       const proofs = await runRequest(async () => {
         const filter = new LogFilter(parseObject(criteria, "filter"));
         const header = await chain.headers.getHeader(parseInteger(height, "height"));
-        return proveBlockLogs(chain, header, await listMatchingLogs(chain.blocks, filter, header));
+        const logs = await listMatchingLogs(chain.blocks, filter, header);
+        return proveBlockLogs(
+          chain,
+          header,
+          logs,
+          parseInteger(certifiedHeight, "certifiedHeight"),
+        );
       });
       return proofs.map(restoreIntegers);
     },

@@ -40,6 +40,7 @@ const environment = {
   SOURCE_RPC_URL: source.url,
   ETH_RPC_URL: DESTINATION_URL,
   PRIVATE_KEY: USER_KEY,
+  STATE_DIRECTORY: createTemporaryDirectory(scope),
 };
 
 function startShell(script = "false", directory = project): TestProcess {

@@ -124,7 +124,11 @@ function addMessageOptions(command: Command): Command {
       .default(20),
   ];
   for (const option of options) command.addOption(option.conflicts("lightClient"));
-  return command.addOption(createSourceUrlOption());
+  const stateOption = new Option(
+    "--state-directory <DIRECTORY>",
+    "where the daily budget is stored (default: ~/.local/state/pelagic-ethereum)",
+  ).env("STATE_DIRECTORY");
+  return command.addOption(stateOption).addOption(createSourceUrlOption());
 }
 
 function addDestinationOptions(command: Command): Command {

@@ -38,7 +38,7 @@ export interface BidOptions {
 /**
  * Returns the market's price, and at least 25% more than `replaced`, within `limits`.
  *
- * Execution clients require a replacement to raise both fees by 10%. So a bid either leaves that
+ * Execution clients require a replacement to raise both fees by 10%, and Reth by more. So a bid either leaves that
  * margin below `limits.maxFee` and the priority fee's ceiling, or offers all of `limits.maxFee`.
  * That includes a bid that the balance lowers, which a funded account can therefore always replace.
  */
@@ -76,7 +76,7 @@ export function computeBid(
       getMaximum(expiredPriorityFee, options.requiredPriorityFee ?? -1n) >= replaceablePriorityFee;
   const maxFeePerGas = isLast ? maxFee : getMinimum(fee, replaceableFee);
   const addMargin = (name: keyof Bid): bigint =>
-    replaced ? (replaced[name] * 11n + 9n) / 10n : 0n;
+    replaced ? (replaced[name] * 11n) / 10n + 1n : 0n;
   const canOutbid = addMargin("maxFeePerGas") <= maxFee;
   const lastPriorityFee = canOutbid
     ? getMaximum(maxPriorityFee, addMargin("maxPriorityFeePerGas"))
@@ -111,7 +111,7 @@ function getCeiling(limits: FeeLimits): bigint {
 
 /** Returns the highest fee that a replacement at `limit` outbids. */
 function subtractMargin(limit: bigint): bigint {
-  return (limit * 10n) / 11n;
+  return (limit * 10n - 1n) / 11n;
 }
 
 export function getMinimum(left: bigint, right: bigint): bigint {

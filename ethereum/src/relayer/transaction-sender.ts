@@ -59,6 +59,8 @@ export interface Call {
   readonly data: Hex;
   /** What the call can need beyond its estimate. Default: a third of the estimate. */
   readonly gasMargin?: bigint;
+  /** The gas limit, instead of an estimate with `gasMargin`. */
+  readonly gas?: bigint;
   /** Whether this call had `state.nonce` before a reorganization freed it. */
   readonly isResend?: boolean;
 }
@@ -141,21 +143,25 @@ export class TransactionSender {
   }
 
   /** Sends `call`, and returns its hash once `state.nonce` is no longer the lowest unused nonce. */
-  async #spendNonce({ to, data, gasMargin }: Call, state: AccountState): Promise<Hash> {
+  async #spendNonce(
+    { to, data, gasMargin, gas: fixedGas }: Call,
+    state: AccountState,
+  ): Promise<Hash> {
     const call = { to, data };
     const { account, inclusionTimeoutMs } = this.#options;
     const { block, blockNumber, baseFee, maxGas, nonce } = state;
     const [chainId, estimatedGas, suggestedFee, balance] = await Promise.all([
       // A signature for another chain would be valid there.
       readConfirmed("the chain id", () => this.#rpc.getChainId()),
-      this.#rpc.estimateGas({ ...call, account: account.address, blockNumber, prepare: false }),
-      this.#rpc.estimateMaxPriorityFeePerGas(),
+      fixedGas ??
+        this.#rpc.estimateGas({ ...call, account: account.address, blockNumber, prepare: false }),
+      getSuggestedFee(this.#rpc),
       this.#rpc.getBalance({ address: account.address, ...block }),
     ]);
     // EIP-1898 does not cover the estimate, so it can be from another fork. A contract's first
     // submission costs 27% more than a repeated one.
     const paddedGas = estimatedGas + (gasMargin ?? estimatedGas / 3n);
-    const gas = getMaximum(estimatedGas, getMinimum(paddedGas, maxGas));
+    const gas = fixedGas ?? getMaximum(estimatedGas, getMinimum(paddedGas, maxGas));
     // Rollups also charge the balance for a transaction's data.
     const affordableFee = (balance * 9n) / (10n * gas + 1n);
     const request = { nonce, blockNumber, baseFee, suggestedFee, affordableFee };
@@ -233,6 +239,11 @@ export class TransactionSender {
     const latest = await this.#readAccountState();
     return latest.blockNumber >= blockNumber && latest.nonce !== nonce;
   }
+}
+
+/** viem's own function answers a timeout with the difference of two other replies. */
+export async function getSuggestedFee(rpc: PublicClient): Promise<bigint> {
+  return BigInt(await rpc.request({ method: "eth_maxPriorityFeePerGas" }));
 }
 
 function describeOffer({ bid, request }: Offer, refusal: BaseError | undefined): string {

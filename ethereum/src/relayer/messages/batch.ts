@@ -1,6 +1,6 @@
 /** Chooses the messages of one transaction, and arranges their proofs. It has no I/O. */
 import { type Hex, size } from "viem";
-import type { Message } from "./message.ts";
+import type { CallSize, Message } from "./message.ts";
 
 /** A header costs about a sixteenth of a finality proof. */
 const MAX_LINKED_HEADER_COUNT = 16n;
@@ -16,6 +16,8 @@ const NODE_COST: Cost = { gas: 6000, size: 100 };
 const GAS_PER_BYTE = 60;
 /** The gateway's part of a message that fails: a new word of the bitmap, its record and its event. */
 const MESSAGE_GAS = 80_000;
+/** A failure also copies, hashes and logs the payload. */
+const FAILURE_GAS_PER_BYTE = 16;
 
 export interface Cost {
   readonly gas: number;
@@ -30,28 +32,37 @@ export interface Segment {
 }
 
 /** Returns the most gas that the call of the recipient, and its failure, can take. */
-export function computeCallGas({ gasLimit }: Message): number {
-  return Math.ceil((gasLimit * 64) / 63) + MESSAGE_GAS;
+export function computeCallGas({ gasLimit, payloadSize }: CallSize): number {
+  return Math.ceil((gasLimit * 64) / 63) + MESSAGE_GAS + FAILURE_GAS_PER_BYTE * payloadSize;
 }
 
 /**
- * Returns why `message` is too expensive, if it is. For `maxMessageGas`, the messages
- * of one receipt share the cost of its proof.
+ * Returns why `message` is too expensive, if it is. The messages of one receipt share the cost of
+ * its proof, but only those that stay within `maxMessageGas`, since the others are not delivered.
  */
-export function describeExcess(
-  message: Message,
-  limits: { readonly maxMessageGas: number; readonly maxBatchGas: number },
-): string | undefined {
+export function describeExcess(message: Message, maxMessageGas: number): string | undefined {
   const { gas, size: proofSize } = computeCost(message);
-  const callGas = computeCallGas(message);
-  const sharedGas = callGas + Math.ceil((gas - callGas) / message.sharerCount);
   if (proofSize > MAX_BATCH_SIZE)
     return `its proof has ${proofSize} bytes, and the limit is ${MAX_BATCH_SIZE}`;
-  if (sharedGas > limits.maxMessageGas)
-    return `it can take ${sharedGas} gas, and --max-message-gas is ${limits.maxMessageGas}`;
-  if (gas > limits.maxBatchGas)
-    return `it can take ${gas} gas, and the chain's limit for a batch is ${limits.maxBatchGas}`;
+  const proofGas = gas - computeCallGas(message);
+  const addShare = (callGas: number, count: number): number =>
+    callGas + Math.ceil(proofGas / count);
+  const sharerCount = message.sharers
+    .map(computeCallGas)
+    .sort((left, right) => left - right)
+    .reduce(
+      (count, callGas, index) => (addShare(callGas, index + 1) > maxMessageGas ? count : index + 1),
+      1,
+    );
+  const sharedGas = addShare(computeCallGas(message), sharerCount);
+  if (sharedGas > maxMessageGas)
+    return `it can take ${sharedGas} gas, and --max-message-gas is ${maxMessageGas}`;
   return undefined;
+}
+
+/** Returns the most gas that a batch of only `message` can take. */
+export function computeMessageGas(message: Message): number {
+  return computeCost(message).gas;
 }
 
 /** Returns the longest prefix of `messages` that fits in `maxGas`, but at least the first one. */
@@ -87,13 +98,13 @@ export function encodeSegment({ firstHeight, messages }: Segment, headers: reado
       receipts.push({ transactionIndex, nodes, receiptLogIndices: [] });
     receipts.at(-1)?.receiptLogIndices.push(receiptLogIndex);
   }
-  const { height, finalityProof } = (messages.at(-1) as Message).proof;
-  return { height, finalityProof, blocks };
+  const { certifiedHeight, proof } = messages.at(-1) as Message;
+  return { height: certifiedHeight, finalityProof: proof.finalityProof, blocks };
 }
 
 function isLinked({ proof }: Message, previous: Message | undefined): previous is Message {
-  const distance = previous ? proof.height - previous.proof.height : -1n;
-  return distance >= 0n && distance <= MAX_LINKED_HEADER_COUNT;
+  if (!previous || proof.height < previous.proof.height) return false;
+  return proof.height - previous.certifiedHeight <= MAX_LINKED_HEADER_COUNT;
 }
 
 /** Returns what `message` adds to a batch that ends with `previous`. */
@@ -105,9 +116,10 @@ function computeCost(message: Message, previous?: Message): Cost {
     const byteCost = { gas: GAS_PER_BYTE * byteCount, size: byteCount };
     costs.push(RECEIPT_COST, byteCost, ...receiptProof.map(() => NODE_COST));
   }
-  if (isLinked(message, previous))
-    costs.push(...Array<Cost>(Number(height - previous.proof.height)).fill(HEADER_COST));
-  else costs.push(SEGMENT_COST, HEADER_COST);
+  const hasLink = isLinked(message, previous);
+  const headerCount = message.certifiedHeight - (hasLink ? previous.certifiedHeight : height - 1n);
+  costs.push(...Array<Cost>(Number(headerCount)).fill(HEADER_COST));
+  if (!hasLink) costs.push(SEGMENT_COST);
   return costs.reduce(addCosts);
 }
 

@@ -1,9 +1,13 @@
-/** Sends the queue's messages to the destination gateway, one batch at a time. */
+/**
+ * Sends the queue's messages to the destination gateway, one batch at a time.
+ *
+ * No message blocks another: a batch that fails in any way is halved, a single message that fails
+ * is deferred, and deferred messages take turns with the others.
+ */
 
 import { PelagicGateway, PelagicVerifier } from "pelagic-contracts";
 import type { Logger } from "pino";
 import {
-  type Address,
   BaseError,
   ContractFunctionRevertedError,
   encodeFunctionData,
@@ -13,34 +17,37 @@ import {
   type PublicClient,
 } from "viem";
 import { Problem } from "../../problem.ts";
-import type { AccountState, Call, TransactionSender } from "../transaction-sender.ts";
+import { readConfirmed } from "../../rpc.ts";
+import {
+  type AccountState,
+  type Call,
+  getSuggestedFee,
+  type TransactionSender,
+} from "../transaction-sender.ts";
 import {
   computeCallGas,
-  describeExcess,
+  computeMessageGas,
   encodeSegment,
   selectBatch,
   splitSegments,
 } from "./batch.ts";
-import { Budget } from "./budget.ts";
+import type { Budget } from "./budget.ts";
 import type { DestinationGateway } from "./destination.ts";
 import type { Message } from "./message.ts";
-import type { MessageQueue } from "./queue.ts";
+import { type DeliveryPolicy, describeExclusion } from "./policy.ts";
+import { type Candidates, type MessageQueue, WINDOW_SIZE } from "./queue.ts";
 import type { SourceGateway } from "./source.ts";
 
 /** The rest of a transaction's gas is left for what the bounds of a batch omit, such as L1 data. */
 const BATCH_GAS_SHARE = 0.75;
-
-export interface DeliveryPolicy {
-  /** The contracts whose messages are delivered. Default: all. */
-  readonly sender?: readonly Address[];
-  readonly maxMessageGas: number;
-  readonly dailyBudgetPercent: number;
-}
+/** A failure can take a whole inclusion timeout, so a batch grows more slowly than it shrinks. */
+const BATCH_GROWTH_FACTOR = 1.25;
 
 export interface DeliveryRoute {
   readonly source: SourceGateway;
   readonly destination: DestinationGateway;
   readonly queue: MessageQueue;
+  readonly budget: Budget;
   readonly rpc: PublicClient;
   readonly sender: TransactionSender;
 }
@@ -49,45 +56,64 @@ export class Deliverer {
   readonly #route: DeliveryRoute;
   readonly #policy: DeliveryPolicy;
   readonly #logger: Logger;
-  readonly #budget: Budget;
+  readonly #maxBatchSizes = { fresh: WINDOW_SIZE, deferred: WINDOW_SIZE };
+  #lastKind: keyof Candidates = "deferred";
 
   constructor(route: DeliveryRoute, policy: DeliveryPolicy, logger: Logger) {
     this.#route = route;
     this.#policy = policy;
     this.#logger = logger;
-    this.#budget = new Budget(policy.dailyBudgetPercent);
   }
 
   /** Returns whether it has sent a transaction. */
   async deliverBatch(): Promise<boolean> {
     const { queue, sender } = this.#route;
-    const messages = await queue.loadMessages();
+    const candidates = await queue.loadMessages();
+    const otherKind = this.#lastKind === "fresh" ? "deferred" : "fresh";
+    const kind = candidates[otherKind].length > 0 ? otherKind : this.#lastKind;
+    this.#lastKind = kind;
+    const messages = candidates[kind].filter((message) => this.#admitMessage(message));
     if (messages.length === 0) return false;
+    const maxSize = this.#maxBatchSizes[kind];
     let batch: Message[] = [];
-    let accepted: Message[] | undefined;
-    const hash = await sender
-      .applyOperation(async (state) => {
-        const maxGas = Math.floor(Number(state.maxGas) * BATCH_GAS_SHARE);
-        // A further attempt completes the same batch.
-        const candidates = accepted
-          ? batch
-          : messages.filter((item) => this.#admitMessage(item, maxGas));
-        accepted = await this.#listPending(candidates, state);
-        if (accepted.length === 0) return undefined;
-        batch = selectBatch(accepted, Math.min(maxGas, await this.#getAffordableGas(state)));
-        return this.#encodeCall(batch);
-      })
-      .catch((error: unknown) => this.#throwRejection(error));
-    if (batch.length > 0) this.#logBatch(batch, hash);
-    return batch.length > 0;
+    try {
+      const hash = await sender
+        .applyOperation(async (state) => {
+          // A further attempt completes the same batch.
+          const pending = await this.#listPending(batch.length > 0 ? batch : messages, state);
+          const maxGas = Math.floor(Number(state.maxGas) * BATCH_GAS_SHARE);
+          const selected = pending
+            .filter((message) => this.#checkGas(message, maxGas))
+            .slice(0, maxSize)
+            .sort((left, right) => left.nonce - right.nonce);
+          if (pending.length > 0 && selected.length === 0) batch = [];
+          if (selected.length === 0) return undefined;
+          batch = selectBatch(selected, Math.min(maxGas, await this.getAffordableGas(state)));
+          return this.#encodeCall(batch);
+        })
+        .catch((error: unknown) => this.#throwRejection(error));
+      if (batch.length === 0) return false;
+      this.#maxBatchSizes[kind] = Math.min(Math.ceil(maxSize * BATCH_GROWTH_FACTOR), WINDOW_SIZE);
+      this.#logBatch(batch, hash);
+      return true;
+    } catch (error) {
+      if (batch.length > 1) this.#maxBatchSizes[kind] = Math.ceil(batch.length / 2);
+      else if (batch[0]) queue.deferMessage(batch[0].nonce, error);
+      throw error;
+    }
   }
 
-  #admitMessage(message: Message, maxGas: number): boolean {
-    const { sender: senders, maxMessageGas } = this.#policy;
-    const reason =
-      senders && !senders.some((address) => address.toLowerCase() === message.sender)
-        ? `${message.sender} is no --sender`
-        : describeExcess(message, { maxMessageGas, maxBatchGas: maxGas });
+  /** Defers `message` if it exceeds `maxGas`. That comes from one reply, and can change. */
+  #checkGas(message: Message, maxGas: number): boolean {
+    const gas = computeMessageGas(message);
+    if (gas <= maxGas) return true;
+    const text = `message ${message.sendId} can take ${gas} gas, and the chain's limit for a batch is ${maxGas}; lower --max-message-gas to skip it`;
+    this.#route.queue.deferMessage(message.nonce, new Problem("transaction_failed", text));
+    return false;
+  }
+
+  #admitMessage(message: Message): boolean {
+    const reason = describeExclusion(message, this.#policy);
     if (reason === undefined) return true;
     this.#route.queue.skipMessage(message);
     const { sendId, proof } = message;
@@ -97,23 +123,22 @@ export class Deliverer {
   }
 
   async #listPending(messages: readonly Message[], { block }: AccountState): Promise<Message[]> {
-    const [first, last] = [messages[0], messages.at(-1)];
-    if (!first || !last) return [];
+    const candidateNonces = messages.map(({ nonce }) => nonce);
+    const [first, last] = [Math.min(...candidateNonces), Math.max(...candidateNonces)];
     const nonces = new Set<number>();
     const { destination } = this.#route;
-    for await (const nonce of destination.iteratePending(first.nonce, last.nonce + 1, block))
-      nonces.add(nonce);
+    for await (const nonce of destination.iteratePending(first, last + 1, block)) nonces.add(nonce);
     return messages.filter(({ nonce }) => nonces.has(nonce));
   }
 
   /** Throws `budget_exhausted` if nothing may be spent. */
-  async #getAffordableGas({ block, baseFee }: AccountState): Promise<number> {
-    const { rpc, sender } = this.#route;
+  async getAffordableGas({ block, baseFee }: AccountState): Promise<number> {
+    const { budget, rpc, sender } = this.#route;
     const [balance, priorityFee] = await Promise.all([
-      rpc.getBalance({ address: sender.address, ...block }),
-      rpc.estimateMaxPriorityFeePerGas(),
+      readConfirmed("the balance", () => rpc.getBalance({ address: sender.address, ...block })),
+      getSuggestedFee(rpc),
     ]);
-    const allowance = this.#budget.computeAllowance(balance, performance.now());
+    const allowance = budget.computeAllowance(balance, Date.now());
     if (allowance > 0n) return Number(allowance / (2n * baseFee + priorityFee + 1n));
     throw new Problem(
       "budget_exhausted",

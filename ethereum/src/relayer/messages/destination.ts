@@ -1,6 +1,17 @@
 /** The gateway that receives. Its bitmap is the only record of what has been delivered. */
 import { PelagicGateway } from "pelagic-contracts";
-import { type Address, type PublicClient, zeroAddress } from "viem";
+import {
+  type Address,
+  concat,
+  encodeAbiParameters,
+  type Hash,
+  keccak256,
+  numberToHex,
+  type PublicClient,
+  parseAbiParameters,
+  slice,
+  zeroAddress,
+} from "viem";
 import { Problem } from "../../problem.ts";
 import type { BlockSelector } from "../../rpc.ts";
 
@@ -9,6 +20,14 @@ const WORD_SIZE = 256;
 const FULL_WORD = 2n ** 256n - 1n;
 /** About 2.5 million gas. */
 const WORDS_PER_CALL = 1024;
+/** Of the gateway's `MessageStatus`. */
+const FAILED_STATUS = 2;
+
+export interface Pairing {
+  readonly chainId: number;
+  readonly sourceChainId: number;
+  readonly sourceAddress: Address;
+}
 
 export class DestinationGateway {
   readonly address: Address;
@@ -19,8 +38,8 @@ export class DestinationGateway {
     this.address = address;
   }
 
-  /** Returns the paired gateway's address. Throws `gateway_mismatch` unless both name each other. */
-  async checkPairing(sourceRpc: PublicClient): Promise<Address> {
+  /** Throws `gateway_mismatch` unless both name each other. */
+  async checkPairing(sourceRpc: PublicClient): Promise<Pairing> {
     const [own, chainId, sourceChainId] = await Promise.all([
       readPairing(this.#rpc, this.address),
       this.#rpc.getChainId(),
@@ -40,7 +59,49 @@ export class DestinationGateway {
       throwMismatch(
         `names ${own.remoteGateway}, which sends to ${remoteGateway} on chain ${remoteChainId}`,
       );
-    return own.remoteGateway;
+    return { chainId, sourceChainId, sourceAddress: own.remoteGateway };
+  }
+
+  /** Returns the id of the paired gateway's message with `nonce`. */
+  computeSendId({ chainId, sourceChainId, sourceAddress }: Pairing, nonce: number): Hash {
+    const route = encodeAbiParameters(parseAbiParameters("uint256, address, uint256, address"), [
+      BigInt(sourceChainId),
+      sourceAddress,
+      BigInt(chainId),
+      this.address,
+    ]);
+    return concat([
+      slice(keccak256(route), 0, 24),
+      numberToHex(BigInt.asUintN(64, BigInt(nonce)), { size: 8 }),
+    ]);
+  }
+
+  async hasFailed(sendId: Hash, block: BlockSelector): Promise<boolean> {
+    return (
+      (await this.#rpc.readContract({ ...this.#createStatusQuery(sendId), ...block })) ===
+      FAILED_STATUS
+    );
+  }
+
+  /** Returns for each of `sendIds` whether it has failed. The request is one call of creation code. */
+  async listFailureFlags(sendIds: readonly Hash[]): Promise<boolean[]> {
+    const contracts = sendIds.map((sendId) => this.#createStatusQuery(sendId));
+    const statuses = await this.#rpc.multicall({
+      contracts,
+      deployless: true,
+      allowFailure: false,
+      batchSize: 0,
+    });
+    return statuses.map((status) => status === FAILED_STATUS);
+  }
+
+  #createStatusQuery(sendId: Hash) {
+    return {
+      abi,
+      address: this.address,
+      functionName: "getMessageStatus",
+      args: [sendId],
+    } as const;
   }
 
   /** Yields the pending nonces from `firstNonce` up to, but without, `endNonce`. */

@@ -1,4 +1,6 @@
-/** Delivers the messages of a pair of gateways. It stores nothing, so a restart loses nothing. */
+/** Delivers the messages of a pair of gateways. It stores only its budget, so a restart loses no message. */
+import { homedir } from "node:os";
+import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { createVerifiedProvider, ProviderError } from "pelagic-provider";
 import type { Address, PublicClient } from "viem";
@@ -10,16 +12,24 @@ import { Service } from "../../service.ts";
 import { createRelayClient } from "../relay-client.ts";
 import type { RelayerOptions } from "../relayer.ts";
 import type { TransactionSender } from "../transaction-sender.ts";
-import { Deliverer, type DeliveryPolicy, type DeliveryRoute } from "./deliverer.ts";
+import { Budget } from "./budget.ts";
+import { Deliverer } from "./deliverer.ts";
 import { DestinationGateway } from "./destination.ts";
+import type { DeliveryPolicy } from "./policy.ts";
 import { MessageQueue } from "./queue.ts";
+import { Retrier, type RetryRoute } from "./retrier.ts";
 import { SourceGateway } from "./source.ts";
 
 const POLL_INTERVAL_MS = 250;
+const FAILURE_SCAN_INTERVAL_MS = 2000;
+const SERVER_CHECK_INTERVAL_MS = 1000;
+/** As for other requests. The queue repeats a block that stays unreadable. */
+const RETRY_TIMEOUT_MS = 1100;
 
 export interface MessageOptions extends RelayerOptions, RpcOptions, DeliveryPolicy {
   readonly gateway: Address;
   readonly sourceRpcUrl: Endpoint;
+  readonly stateDirectory?: string;
 }
 
 export async function runMessageRelayer(
@@ -35,6 +45,7 @@ export async function runMessageRelayer(
     rpcUrl: sourceRpcUrl.origin,
     rpcFetch: (_url, init) => sourceRpcUrl.sendRequest("", init),
     rpcTimeoutMs,
+    retryTimeoutMs: RETRY_TIMEOUT_MS,
   });
   const destination = new DestinationGateway(rpc, options.gateway);
   const pendingGauge = service.createGauge("pending_messages", "Messages that await delivery.");
@@ -45,15 +56,23 @@ export async function runMessageRelayer(
   await service.startListening(options.listen);
   void service.repeatTask("inclusion", POLL_INTERVAL_MS, async () => sender.checkPolling());
 
-  async function connectGateways(): Promise<DeliveryRoute & { deliverer: Deliverer }> {
-    const source = new SourceGateway(
-      sourceRpc,
-      provider,
-      await destination.checkPairing(sourceRpc),
-    );
+  async function connectGateways(): Promise<RetryRoute & { retrier: Retrier }> {
+    const pairing = await destination.checkPairing(sourceRpc);
+    const { chainId, sourceAddress } = pairing;
+    const source = new SourceGateway(sourceRpc, provider, sourceAddress, anchor.firstHeight);
+    const directory =
+      options.stateDirectory ?? join(homedir(), ".local", "state", "pelagic-ethereum");
+    const fileName =
+      `budget-${chainId}-${destination.address}-${sender.address}.json`.toLowerCase();
+    const budget = new Budget(options.dailyBudgetPercent, join(directory, fileName));
     const queue = new MessageQueue(source, destination);
-    const route = { source, destination, queue, rpc, sender };
-    return { ...route, deliverer: new Deliverer(route, options, service.logger) };
+    const route = { source, destination, queue, budget, rpc, sender };
+    const retryRoute = {
+      ...route,
+      pairing,
+      deliverer: new Deliverer(route, options, service.logger),
+    };
+    return { ...retryRoute, retrier: new Retrier(retryRoute, options, service.logger) };
   }
 
   let connection: Awaited<ReturnType<typeof connectGateways>> | undefined;
@@ -65,11 +84,18 @@ export async function runMessageRelayer(
       connection?.source.checkProgress(options.stallTimeoutMs);
     }),
   );
+  void service.repeatTask("source", SERVER_CHECK_INTERVAL_MS, () =>
+    convertErrors(async () => connection?.source.checkServerHeight(options.stallTimeoutMs)),
+  );
+  void service.repeatTask("failures", FAILURE_SCAN_INTERVAL_MS, () =>
+    convertErrors(async () => connection?.retrier.findRetry()),
+  );
   await service.repeatTask("messages", 0, () =>
     convertErrors(async () => {
       connection ??= await connectGateways();
       const hasSent = await connection.deliverer.deliverBatch();
       await setTimeout(hasSent ? options.minIntervalMs : POLL_INTERVAL_MS);
+      if (await connection.retrier.sendRetry()) await setTimeout(options.minIntervalMs);
     }),
   );
 }

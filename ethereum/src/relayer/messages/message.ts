@@ -1,7 +1,16 @@
 /** A final `MessageSent` log with its proof. */
 import { PelagicGateway } from "pelagic-contracts";
 import type { LogProof } from "pelagic-provider";
-import { type Address, decodeEventLog, encodeEventTopics, type Hash, type Hex, slice } from "viem";
+import {
+  type Address,
+  decodeEventLog,
+  encodeEventTopics,
+  encodeFunctionData,
+  type Hash,
+  type Hex,
+  size,
+  slice,
+} from "viem";
 
 const { abi } = PelagicGateway;
 /** The gateway's `DEFAULT_GAS_LIMIT`. */
@@ -16,35 +25,54 @@ export interface Message {
   readonly sender: Address;
   /** The gas that the gateway gives the recipient. */
   readonly gasLimit: number;
+  readonly payloadSize: number;
   readonly proof: LogProof;
-  /** How many messages of this sender its transaction has. */
-  readonly sharerCount: number;
+  /** The height of the proof's certificate: that of the log, or the anchor's higher `first_height`. */
+  readonly certifiedHeight: bigint;
+  /** The messages that this sender sent in the same transaction, with this one. */
+  readonly sharers: readonly CallSize[];
 }
 
-/** `proofs` are of one block. */
-export function decodeMessages(proofs: readonly LogProof[]): Message[] {
-  const messages = proofs.map(decodeMessage);
-  const formatKey = ({ proof, sender }: Omit<Message, "sharerCount">): string =>
-    `${proof.transactionIndex}:${sender}`;
-  const counts = new Map<string, number>();
-  for (const key of messages.map(formatKey)) counts.set(key, (counts.get(key) ?? 0) + 1);
-  return messages.map((item) => ({ ...item, sharerCount: counts.get(formatKey(item)) as number }));
+/** What determines the gas of the recipient's call. */
+export type CallSize = Pick<Message, "gasLimit" | "payloadSize">;
+
+export function getNonce({ log }: LogProof): number {
+  return Number(slice(log.topics[1] as Hash, -8));
 }
 
-function decodeMessage(proof: LogProof): Omit<Message, "sharerCount"> {
-  const { data, topics } = proof.log;
-  const { args } = decodeEventLog({
-    abi,
-    eventName: "MessageSent",
-    data,
-    topics: topics as [Hex, ...Hex[]],
+/** `proofs` are of one block, and include no repetition. */
+export function decodeMessages(proofs: readonly LogProof[], certifiedHeight: bigint): Message[] {
+  const groups = new Map<string, CallSize[]>();
+  return proofs.map(decodeMessage).map((message) => {
+    const key = `${message.proof.transactionIndex}:${message.sender}`;
+    const sharers = groups.get(key) ?? [];
+    groups.set(key, sharers);
+    sharers.push({ gasLimit: message.gasLimit, payloadSize: message.payloadSize });
+    return { ...message, certifiedHeight, sharers };
   });
+}
+
+/** Returns the calldata of the destination's `retryMessage`. */
+export function encodeRetry({ proof, gasLimit }: Message): Hex {
+  const { sendId, sender, recipient, payload } = decodeLog(proof);
+  const args = [sendId, sender, slice(recipient, -20), payload, BigInt(gasLimit)] as const;
+  return encodeFunctionData({ abi, functionName: "retryMessage", args });
+}
+
+function decodeLog({ log: { data, topics } }: LogProof) {
+  return decodeEventLog({ abi, eventName: "MessageSent", data, topics: topics as [Hex, ...Hex[]] })
+    .args;
+}
+
+function decodeMessage(proof: LogProof): Omit<Message, "certifiedHeight" | "sharers"> {
+  const args = decodeLog(proof);
   const [attribute] = args.attributes;
   return {
     sendId: args.sendId,
-    nonce: Number(slice(args.sendId, -8)),
+    nonce: getNonce(proof),
     sender: slice(args.sender, -20),
     gasLimit: Math.max(attribute ? Number(slice(attribute, 4)) : 0, DEFAULT_GAS_LIMIT),
+    payloadSize: size(args.payload),
     proof,
   };
 }

@@ -2,25 +2,27 @@
  * The final messages that wait for delivery. It is a cache of both gateways, so a restart, a
  * reorganization or another relayer cannot make it lose a message.
  */
+import { createDeferral, type Deferral } from "./deferral.ts";
 import type { DestinationGateway } from "./destination.ts";
 import type { Message } from "./message.ts";
 import type { SourceGateway } from "./source.ts";
 
 /** The most nonces of one step. More would not fit in a transaction. */
-const WINDOW_SIZE = 128;
-const CONCURRENT_BLOCK_COUNT = 8;
+export const WINDOW_SIZE = 128;
+const CONCURRENT_BLOCK_COUNT = 16;
+/** A scan ends after this many nonces that are not deferred, whatever `nextNonce()` has returned. */
+const MAX_SCAN_COUNT = 65_536;
 /** Each step reads the bitmap from this far below the first pending nonce, for reorganizations. */
 const REWIND_NONCE_COUNT = 4096;
 /** How often a step reads the whole bitmap. */
 const FULL_SCAN_INTERVAL_MS = 60_000;
-const MIN_DEFERRAL_MS = 500;
-const MAX_DEFERRAL_MS = 60_000;
 
-/** A nonce whose block could not be read. It must not keep later ones out of the window. */
-interface Deferral {
-  readonly error: unknown;
-  readonly delayMs: number;
-  readonly endTimeMs: number;
+/** Loaded messages. Those that have failed before share no batch with the others. */
+export interface Candidates {
+  /** In the order of their nonces. */
+  readonly fresh: Message[];
+  /** In the order in which their deferrals ended. */
+  readonly deferred: Message[];
 }
 
 export class MessageQueue {
@@ -38,7 +40,7 @@ export class MessageQueue {
     this.#destination = destination;
   }
 
-  /** The undelivered messages that are not skipped, final or not. */
+  /** The undelivered messages that are not skipped, final or not, up to about `MAX_SCAN_COUNT`. */
   get pendingCount(): number {
     return this.#pendingCount;
   }
@@ -52,31 +54,40 @@ export class MessageQueue {
     this.#skippedNonces.add(nonce);
   }
 
-  /** Throws the cause if the block of a pending message could not be read. */
+  /** Keeps the message with `nonce`, whose block or delivery has failed, from delaying others. */
+  deferMessage(nonce: number, error: unknown): void {
+    this.#deferrals.set(nonce, createDeferral(error, this.#deferrals.get(nonce)));
+  }
+
+  /** Throws the cause if a pending message is deferred. */
   checkDeferrals(): void {
     for (const { error } of this.#deferrals.values()) throw error;
   }
 
-  /** Returns the first pending final messages, in the order of their nonces. */
-  async loadMessages(): Promise<Message[]> {
-    const nonces = await this.#scanPending();
-    const unloaded = nonces.filter((nonce) => !this.#messages.has(nonce));
+  /** Returns the first pending final messages. */
+  async loadMessages(): Promise<Candidates> {
+    const { freshNonces, dueNonces } = await this.#scanPending();
+    const unloaded = [...freshNonces, ...dueNonces].filter((nonce) => !this.#messages.has(nonce));
     const blocks = [...(await this.#source.locateMessages(unloaded))];
-    while (blocks.length > 0) {
+    // Blocks that are unreadable delay a step by one timeout, however many they are.
+    for (let isReadable = true; isReadable && blocks.length > 0;) {
       const group = blocks.splice(0, CONCURRENT_BLOCK_COUNT);
-      await Promise.all(group.map(([height, expected]) => this.#loadBlock(height, expected)));
+      const results = await Promise.all(group.map((block) => this.#loadBlock(...block)));
+      isReadable = !results.includes(false);
     }
-    return nonces.flatMap((nonce) => this.#messages.get(nonce) ?? []);
+    const listLoaded = (nonces: number[]): Message[] =>
+      nonces.flatMap((nonce) => this.#messages.get(nonce) ?? []);
+    return { fresh: listLoaded(freshNonces), deferred: listLoaded(dueNonces) };
   }
 
-  /** Returns the window, and drops what the caches have of other than pending messages. */
-  async #scanPending(): Promise<number[]> {
+  /** Returns a window of each kind, and drops what the caches have of other than pending messages. */
+  async #scanPending(): Promise<{ freshNonces: number[]; dueNonces: number[] }> {
     const nextNonce = await this.#source.getNextNonce();
     const timeMs = performance.now();
     const isFullScan = timeMs - this.#fullScanTimeMs > FULL_SCAN_INTERVAL_MS;
     const startNonce = isFullScan ? 0 : Math.max(this.#firstNonce - REWIND_NONCE_COUNT, 0);
     const [messages, deferrals] = [new Map<number, Message>(), new Map<number, Deferral>()];
-    const window: number[] = [];
+    const freshNonces: number[] = [];
     let [firstNonce, pendingCount] = [nextNonce, 0];
     for await (const nonce of this.#destination.iteratePending(startNonce, nextNonce)) {
       if (this.#skippedNonces.has(nonce)) continue;
@@ -84,33 +95,35 @@ export class MessageQueue {
       pendingCount++;
       const [message, deferral] = [this.#messages.get(nonce), this.#deferrals.get(nonce)];
       if (message) messages.set(nonce, message);
-      else if (deferral) deferrals.set(nonce, deferral);
-      const isDeferred = !message && timeMs < (deferral?.endTimeMs ?? 0);
-      if (!isDeferred && window.length < WINDOW_SIZE) window.push(nonce);
+      if (deferral) deferrals.set(nonce, deferral);
+      else if (freshNonces.length < WINDOW_SIZE) freshNonces.push(nonce);
+      if (pendingCount - deferrals.size === MAX_SCAN_COUNT) break;
     }
     [this.#messages, this.#deferrals] = [messages, deferrals];
     [this.#firstNonce, this.#pendingCount] = [firstNonce, pendingCount];
     if (isFullScan) this.#fullScanTimeMs = timeMs;
-    return window;
+    const dueNonces = [...deferrals]
+      .filter(([, { endTimeMs }]) => endTimeMs <= timeMs)
+      .sort(([, left], [, right]) => left.endTimeMs - right.endTimeMs)
+      .slice(0, WINDOW_SIZE)
+      .map(([nonce]) => nonce);
+    return { freshNonces, dueNonces };
   }
 
-  /** A reorganization can have moved `expectedNonces`. The next step then locates them again. */
-  async #loadBlock(height: bigint, expectedNonces: readonly number[]): Promise<void> {
+  /**
+   * Returns whether the block is readable. A reorganization can have moved `expectedNonces`. The
+   * next step then locates them again.
+   */
+  async #loadBlock(height: bigint, expectedNonces: readonly number[]): Promise<boolean> {
     try {
-      // Anyone can repeat a message in an expensive receipt, which must not replace its first log.
-      let nextNonce = expectedNonces[0] as number;
       for (const message of await this.#source.listMessages(height)) {
-        if (message.nonce < nextNonce) continue;
-        nextNonce = message.nonce + 1;
+        if (!this.#messages.has(message.nonce)) this.#deferrals.delete(message.nonce);
         this.#messages.set(message.nonce, message);
-        this.#deferrals.delete(message.nonce);
       }
+      return true;
     } catch (error) {
-      for (const nonce of expectedNonces) {
-        const previousMs = this.#deferrals.get(nonce)?.delayMs ?? MIN_DEFERRAL_MS / 2;
-        const delayMs = Math.min(2 * previousMs, MAX_DEFERRAL_MS);
-        this.#deferrals.set(nonce, { error, delayMs, endTimeMs: performance.now() + delayMs });
-      }
+      for (const nonce of expectedNonces) this.deferMessage(nonce, error);
+      return false;
     }
   }
 }

@@ -3,11 +3,13 @@
  * final block, so a lying server can delay one, but cannot make the relayer pay for a false one.
  */
 import { PelagicGateway } from "pelagic-contracts";
-import type { VerifiedProvider } from "pelagic-provider";
+import type { LogProof, VerifiedProvider } from "pelagic-provider";
 import { type Address, type Hex, numberToHex, type PublicClient } from "viem";
 import { Problem } from "../../problem.ts";
+import { readConfirmed } from "../../rpc.ts";
+import { getMaximum } from "../fees.ts";
 import type { Segment } from "./batch.ts";
-import { decodeMessages, MESSAGE_TOPICS, type Message } from "./message.ts";
+import { decodeMessages, getNonce, MESSAGE_TOPICS, type Message } from "./message.ts";
 
 const { abi } = PelagicGateway;
 
@@ -15,10 +17,20 @@ export class SourceGateway {
   readonly #rpc: PublicClient;
   readonly #provider: VerifiedProvider;
   readonly #address: Address;
+  readonly #firstHeight: bigint;
+  /** Since when the server has been below this final height. */
+  #lag: { readonly finalHeight: bigint; readonly startTimeMs: number } | undefined;
   /** Since when a message has waited above this final height. */
   #wait: { readonly finalHeight: bigint; readonly startTimeMs: number } | undefined;
 
-  constructor(rpc: PublicClient, provider: VerifiedProvider, address: Address) {
+  /** `firstHeight` is that of the trust anchor. */
+  constructor(
+    rpc: PublicClient,
+    provider: VerifiedProvider,
+    address: Address,
+    firstHeight: bigint,
+  ) {
+    this.#firstHeight = firstHeight;
     this.#rpc = rpc;
     this.#provider = provider;
     this.#address = address;
@@ -30,17 +42,16 @@ export class SourceGateway {
     return Number(await this.#rpc.readContract({ abi, address, functionName: "nextNonce" }));
   }
 
-  /** Returns, by ascending height, those of `nonces` whose blocks are final. */
+  /** Returns, by height, those of `nonces` whose blocks are final. */
   async locateMessages(nonces: readonly number[]): Promise<Map<bigint, number[]>> {
     const blocks = new Map<bigint, number[]>();
     if (nonces.length === 0) {
       this.#wait = undefined;
       return blocks;
     }
-    const args = [nonces.map(BigInt)] as const;
     const [heights, finalHeight] = await Promise.all([
-      this.#rpc.readContract({ abi, address: this.#address, functionName: "getSendHeights", args }),
-      this.#provider.request({ method: "eth_blockNumber" }).then(BigInt),
+      this.listSendHeights(nonces),
+      this.#getFinalHeight(),
     ]);
     if (heights.every((height) => height <= finalHeight)) this.#wait = undefined;
     else if (this.#wait?.finalHeight !== finalHeight)
@@ -60,19 +71,57 @@ export class SourceGateway {
     throw new Problem("no_certificates", text);
   }
 
-  /** Includes those that `repeatMessage` has emitted in this block. */
+  /** Throws `rpc_failed` if the server has lacked a final block for `timeoutMs`, which hides its messages. */
+  async checkServerHeight(timeoutMs: number): Promise<void> {
+    const [finalHeight, serverHeight] = await Promise.all([
+      this.#getFinalHeight(),
+      this.#rpc.getBlockNumber(),
+    ]);
+    if (!this.#lag || serverHeight >= this.#lag.finalHeight)
+      this.#lag =
+        serverHeight < finalHeight ? { finalHeight, startTimeMs: performance.now() } : undefined;
+    if (!this.#lag || performance.now() - this.#lag.startTimeMs <= timeoutMs) return;
+    const text = `--source-rpc-url is at height ${serverHeight}, and has lacked the final block ${this.#lag.finalHeight} for over ${timeoutMs} ms`;
+    throw new Problem("rpc_failed", text);
+  }
+
+  /** Omits the logs of `repeatMessage`, with which anyone could change what a message costs. */
   async listMessages(height: bigint): Promise<Message[]> {
     const filter = { address: this.#address, topics: MESSAGE_TOPICS };
-    return decodeMessages(await this.#provider.proveBlockLogs(height, filter));
+    const certifiedHeight = getMaximum(height, this.#firstHeight);
+    const firstProofs = new Map<number, LogProof>();
+    for (const proof of await this.#provider.proveBlockLogs(height, filter, certifiedHeight))
+      if (!firstProofs.has(getNonce(proof))) firstProofs.set(getNonce(proof), proof);
+    const sendHeights = await readConfirmed(`the send heights of block ${height}`, () =>
+      this.listSendHeights([...firstProofs.keys()]),
+    );
+    if (sendHeights.includes(0n))
+      throw new Problem("rpc_failed", `--source-rpc-url lacks the state of block ${height}`);
+    const proofs = [...firstProofs.values()].filter((_, index) => sendHeights[index] === height);
+    return decodeMessages(proofs, certifiedHeight);
   }
 
   listHeaders({ firstHeight, messages }: Segment): Promise<Hex[]> {
-    const length = Number((messages.at(-1) as Message).proof.height - firstHeight) + 1;
+    const length = Number((messages.at(-1) as Message).certifiedHeight - firstHeight) + 1;
     const getHeader = (_: unknown, offset: number): Promise<Hex> =>
       this.#provider.request({
         method: "debug_getRawHeader",
         params: [numberToHex(firstHeight + BigInt(offset))],
       });
     return Promise.all(Array.from({ length }, getHeader));
+  }
+
+  listSendHeights(nonces: readonly number[]): Promise<readonly bigint[]> {
+    const args = [nonces.map(BigInt)] as const;
+    return this.#rpc.readContract({
+      abi,
+      address: this.#address,
+      functionName: "getSendHeights",
+      args,
+    });
+  }
+
+  async #getFinalHeight(): Promise<bigint> {
+    return BigInt(await this.#provider.request({ method: "eth_blockNumber" }));
   }
 }
