@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 pub(super) use pelagic_rate_limit::Rate;
+use pelagic_types::delivery::PEER_RATE;
+pub(super) use pelagic_types::delivery::RECORD_COST;
 use pelagic_types::message::Lane;
 
 pub(super) type RateLimiter = pelagic_rate_limit::RateLimiter<tokio::time::Instant>;
@@ -16,8 +18,6 @@ pub(super) const NON_MEMBER_RATE: Rate = Rate { cost_per_second: 256 << 10, burs
 /// The rate limit of all non-members together, since a non-member's key costs nothing to make.
 pub(super) const TOTAL_NON_MEMBER_RATE: Rate =
     Rate { cost_per_second: 4 << 20, burst: Duration::from_secs(1) };
-/// What one record costs against a [`Rate`], on top of its bytes.
-pub(super) const RECORD_COST: usize = 1 << 10;
 
 /// The limits that differ between the lanes.
 #[derive(Clone, Copy)]
@@ -100,7 +100,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         unsent_limit: 16 << 10,
         inbox_capacity: 512,
         read_size: 4 << 10,
-        rate: Rate { cost_per_second: 2 << 20, burst: Duration::from_millis(500) },
+        rate: PEER_RATE,
         queue_limit: 128 << 10,
         refused_queue_limit: 4 << 10,
         queue_timeout: Duration::from_secs(2),

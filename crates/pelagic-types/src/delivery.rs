@@ -1,6 +1,9 @@
 //! How each message of the Certification lane travels to a peer whose datagrams work. See `docs/transport.md`.
 
+use std::ops::{Add, Sub};
 use std::time::Duration;
+
+use pelagic_rate_limit::{Rate, RateLimiter};
 
 use super::message::{AgreementMessage, Message};
 
@@ -12,6 +15,49 @@ pub const COPY_DELAY: Duration = Duration::from_millis(5);
 pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 /// A collector normally follows a signature with an outcome within this time. It is shorter than a first retry.
 pub const REPLY_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// What one message or record costs against a [`Rate`], on top of its bytes.
+pub const RECORD_COST: usize = 1 << 10;
+/// The rate limit of one admitted peer, on each medium.
+pub const PEER_RATE: Rate = Rate { cost_per_second: 2 << 20, burst: Duration::from_millis(500) };
+/// A datagram that would wait longer is discarded. Its sender has retried on the stream whatever it still needs.
+pub const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(2);
+
+/// Both directions of the rate limit of the datagrams between two peers. `Time` is as in [`RateLimiter`].
+#[derive(Default)]
+pub struct DatagramLimiter<Time> {
+    sent: RateLimiter<Time>,
+    received: RateLimiter<Time>,
+}
+
+impl<Time: Copy + Ord + Add<Duration, Output = Time> + Sub<Output = Duration>> DatagramLimiter<Time> {
+    /// A queue or a pause of the receiver turns the sender's pace into a burst.
+    const RECEIVE_RATE: Rate =
+        Rate { burst: PEER_RATE.burst.saturating_add(MAX_DATAGRAM_DELAY), ..PEER_RATE };
+
+    pub fn new(now: Time) -> Self {
+        Self { sent: RateLimiter::new(now), received: RateLimiter::new(now) }
+    }
+
+    /// Returns how long a datagram of `size` bytes must wait so that the peer accepts it, or `None` if it is dropped.
+    pub fn schedule_datagram(&mut self, now: Time, size: usize, message_count: usize) -> Option<Duration> {
+        let delay = self.sent.compute_delay(now, PEER_RATE);
+        (delay <= MAX_DATAGRAM_DELAY).then(|| {
+            self.sent.charge_cost(now, PEER_RATE, size + message_count * RECORD_COST);
+            delay
+        })
+    }
+
+    /// Returns whether the peer's next datagram exceeds the limit.
+    pub fn is_throttled(&self, now: Time) -> bool {
+        !self.received.compute_delay(now, Self::RECEIVE_RATE).is_zero()
+    }
+
+    /// Charges a datagram of `size` bytes from the peer.
+    pub fn record_received(&mut self, now: Time, size: usize, message_count: usize) {
+        self.received.charge_cost(now, Self::RECEIVE_RATE, size + message_count * RECORD_COST);
+    }
+}
 
 /// What a validator knows about its network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

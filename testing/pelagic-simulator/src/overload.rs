@@ -158,7 +158,7 @@ pub fn measure_drain_time(simulation: &mut Simulation) -> Option<Duration> {
 }
 
 /// Returns how many of the chain's heights the slowest running correct member does not serve.
-fn measure_backlog(simulation: &Simulation) -> u64 {
+pub fn measure_backlog(simulation: &Simulation) -> u64 {
     let epoch =
         simulation.get_final_height().map_or(0, |height| simulation.genesis.schedule.compute_epoch(height));
     let members =

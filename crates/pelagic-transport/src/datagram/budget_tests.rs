@@ -104,7 +104,7 @@ impl Star {
             }
         }
         replies.extend(channel.frames.drain(..).map(|(_, frame)| frame.to_vec()));
-        codec.encode_messages(replies.iter().map(Vec::as_slice), |bytes| {
+        codec.encode_messages(replies.iter().map(Vec::as_slice), |bytes, _| {
             self.endpoint.handle_datagram(self.now, &bytes).unwrap()
         });
     }
@@ -224,7 +224,7 @@ fn peers_that_keep_sending_but_never_answer_starve_no_repetition() {
     let run_attack = |star: &mut Star, seconds| {
         for _ in 0..seconds * 20 {
             for (codec, _) in star.peers.iter_mut().step_by(3) {
-                codec.encode_messages([&[2][..]], |bytes| {
+                codec.encode_messages([&[2][..]], |bytes, _| {
                     star.endpoint.handle_datagram(star.now, &bytes).unwrap()
                 });
             }

@@ -428,7 +428,10 @@ impl Endpoint {
         let mut datagrams = Vec::with_capacity(self.unflushed_peers.len());
         for peer in self.unflushed_peers.drain(..) {
             if let Some(link) = self.links.get_mut(&peer) {
-                link.flush_messages(&mut datagrams);
+                link.flush_messages(now, |datagram, delay| match delay.is_zero() {
+                    true => datagrams.push(datagram),
+                    false => self.pacer.schedule_datagrams(now + delay, vec![datagram]),
+                });
             }
         }
         self.pacer.schedule_datagrams(now, datagrams);

@@ -2,15 +2,15 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use pelagic_types::message::Lane;
+use pelagic_types::delivery::DatagramLimiter;
 use tokio::time::Instant;
 
 use super::loss::LossDetector;
 use super::pacer::Datagram;
 use super::packet::{MAX_PLAINTEXT_SIZE, Messages, PacketCodec, Rejection, SessionId};
 use super::path::Path;
-use crate::limits::{RECORD_COST, RateLimiter, get_limits};
 
 /// One per direction. After simultaneous dials, the two sides briefly disagree on which one remains.
 const MAX_SESSION_COUNT: usize = 2;
@@ -54,7 +54,7 @@ pub(super) struct Link {
     pub(super) loss_reported_at: Option<Instant>,
     /// Closed ones first, and then by age. The last one sends.
     sessions: Vec<Session>,
-    rate_limiter: RateLimiter,
+    limiter: DatagramLimiter<Instant>,
     /// Each with whether it is sent twice.
     unflushed: Vec<(Arc<[u8]>, bool)>,
 }
@@ -71,7 +71,7 @@ impl Link {
             next_report_at: now,
             loss_reported_at: None,
             sessions: Vec::new(),
-            rate_limiter: RateLimiter::new(now),
+            limiter: DatagramLimiter::new(now),
             unflushed: Vec::new(),
         }
     }
@@ -132,7 +132,7 @@ impl Link {
         self.sessions.iter_mut().find(|session| session.codec.get_session_id() == session_id)
     }
 
-    /// Returns the messages of `datagram`, within the same rate limit as the stream's.
+    /// Returns the messages of `datagram`, unless it exceeds the rate limit.
     pub(super) fn decode_datagram<'a>(
         &mut self,
         now: Instant,
@@ -141,14 +141,13 @@ impl Link {
         buffer: &'a mut [u8; MAX_PLAINTEXT_SIZE],
         loss_detector: &mut LossDetector,
     ) -> Result<Messages<'a>, Rejection> {
-        let rate = get_limits(Lane::Certification).rate;
-        if !self.rate_limiter.compute_delay(now, rate).is_zero() {
+        if self.limiter.is_throttled(now) {
             return Err(Rejection::Throttled);
         }
         let codec = &mut self.find_session(session_id).ok_or(Rejection::Invalid)?.codec;
         let messages = codec.decode_datagram(datagram, buffer)?;
         loss_detector.record_datagram(now, codec.get_gap_change());
-        self.rate_limiter.charge_cost(now, rate, datagram.len() + messages.clone().count() * RECORD_COST);
+        self.limiter.record_received(now, datagram.len(), messages.clone().count());
         Ok(messages)
     }
 
@@ -158,13 +157,16 @@ impl Link {
         self.unflushed.len() == 1
     }
 
-    /// Packs the queued messages. Those that are sent twice share no datagram with the others.
-    pub(super) fn flush_messages(&mut self, datagrams: &mut Vec<Datagram>) {
+    /// Packs the queued messages, and passes each datagram to `emit` with the delay that the peer's rate limit needs. Those
+    /// that are sent twice share no datagram with the others.
+    pub(super) fn flush_messages(&mut self, now: Instant, mut emit: impl FnMut(Datagram, Duration)) {
         if let Some(Session { codec, address: Some(address), .. }) = self.sessions.last_mut() {
             for needs_copy in [false, true] {
                 let entries = self.unflushed.iter().filter(|entry| entry.1 == needs_copy);
-                codec.encode_messages(entries.map(|entry| &*entry.0), |bytes| {
-                    datagrams.push(Datagram { address: *address, bytes, needs_copy })
+                codec.encode_messages(entries.map(|entry| &*entry.0), |bytes, message_count| {
+                    if let Some(delay) = self.limiter.schedule_datagram(now, bytes.len(), message_count) {
+                        emit(Datagram { address: *address, bytes, needs_copy }, delay);
+                    }
                 });
             }
         }

@@ -30,8 +30,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_types::delivery::Delivery;
-use pelagic_types::delivery::NetworkConditions;
+use pelagic_types::delivery::{Delivery, MAX_DATAGRAM_DELAY, NetworkConditions};
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use tokio::sync::mpsc;
@@ -54,9 +53,6 @@ use crate::network::Tunnel;
 
 /// The most datagrams that are read before the thread's other tasks run.
 const MAX_READ_COUNT: usize = 1024;
-/// After the thread has not run for this long, the socket's datagrams are discarded unread. Their senders have retried
-/// on the stream whatever they still need.
-const MAX_READ_INTERVAL: Duration = Duration::from_secs(2);
 /// The rejected datagrams, including second copies, above which the socket counts as flooded.
 const REJECTION_RATE: Rate = Rate { cost_per_second: 50_000, burst: Duration::from_millis(100) };
 /// For how long a flooded socket is not read.
@@ -145,7 +141,7 @@ impl Datagrams {
         while let Ok((peer, event)) = self.stream_events.try_recv() {
             self.endpoint.handle_stream_event(now, peer, event);
         }
-        if now - std::mem::replace(&mut self.polled_at, now) > MAX_READ_INTERVAL {
+        if now - std::mem::replace(&mut self.polled_at, now) > MAX_DATAGRAM_DELAY {
             self.metrics.datagrams.stale.inc_by(self.socket.discard_datagrams() as u64);
         }
         self.paused_until.take_if(|paused_until| *paused_until <= now);

@@ -94,24 +94,29 @@ impl PacketCodec {
         self.gap_change
     }
 
-    /// Packs `messages`, each of at most [`MAX_DATAGRAM_MESSAGE_SIZE`] bytes, and passes each datagram to `emit`.
+    /// Packs `messages`, each of at most [`MAX_DATAGRAM_MESSAGE_SIZE`] bytes, and passes each datagram to `emit`, with
+    /// the number of its messages.
     pub(super) fn encode_messages<'a>(
         &mut self,
         messages: impl IntoIterator<Item = &'a [u8]>,
-        mut emit: impl FnMut(Vec<u8>),
+        mut emit: impl FnMut(Vec<u8>, usize),
     ) {
-        let (mut plaintext, mut size) = ([0; MAX_PLAINTEXT_SIZE], 0);
+        let (mut plaintext, mut size, mut count) = ([0; MAX_PLAINTEXT_SIZE], 0, 0);
         for message in messages {
             if size + MESSAGE_HEADER_SIZE + message.len() > MAX_PLAINTEXT_SIZE {
-                emit(self.encrypt_datagram(&plaintext[..std::mem::take(&mut size)]));
+                emit(
+                    self.encrypt_datagram(&plaintext[..std::mem::take(&mut size)]),
+                    std::mem::take(&mut count),
+                );
             }
+            count += 1;
             for part in [&(message.len() as u16).to_be_bytes(), message] {
                 plaintext[size..size + part.len()].copy_from_slice(part);
                 size += part.len();
             }
         }
         if size > 0 {
-            emit(self.encrypt_datagram(&plaintext[..size]));
+            emit(self.encrypt_datagram(&plaintext[..size]), count);
         }
     }
 

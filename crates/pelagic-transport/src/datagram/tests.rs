@@ -148,7 +148,7 @@ fn packs_messages_up_to_the_size_limit() {
     let [mut sender, mut recipient] = create_codecs();
     let messages = [MAX_DATAGRAM_MESSAGE_SIZE, 582, 582, 1].map(|size| vec![7; size]);
     let mut datagrams = Vec::new();
-    sender.encode_messages(messages.iter().map(Vec::as_slice), |datagram| datagrams.push(datagram));
+    sender.encode_messages(messages.iter().map(Vec::as_slice), |datagram, _| datagrams.push(datagram));
     assert_eq!(
         datagrams.iter().map(Vec::len).collect::<Vec<_>>(),
         [MAX_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, 35]
@@ -396,9 +396,26 @@ fn throttles_a_peer_by_its_number_of_messages() {
     let ([own, remote], now) = (run_handshake(), Instant::now());
     let (mut endpoint, mut sender) = (Endpoint::new(now), PacketCodec::new(0, remote));
     open_session(&mut endpoint, now, 0, own);
-    let results = [now, now, now, now, now + SECOND]
-        .map(|now| endpoint.handle_datagram(now, &sender.encrypt_datagram(&[0, 1, 7].repeat(389))));
-    assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(Rejection::Throttled), Ok(())]);
+    let mut send_datagram =
+        |now| endpoint.handle_datagram(now, &sender.encrypt_datagram(&[0, 1, 7].repeat(389)));
+    (0..14).for_each(|_| assert_eq!(send_datagram(now), Ok(())));
+    assert_eq!([now, now + SECOND].map(send_datagram), [Err(Rejection::Throttled), Ok(())]);
+}
+
+#[test]
+fn delays_a_burst_so_that_even_a_paused_peer_drops_none_of_it() {
+    let mut pair = Pair::connect();
+    let ([sender, receiver], started_at) = (&mut pair.endpoints, pair.now);
+    (0..4000).for_each(|_| sender.send_message(started_at, vec![PEER], MESSAGE.into(), OUTCOME));
+    let mut datagrams = sender.poll_datagrams(started_at);
+    assert!(datagrams.len() < 200, "{} datagrams leave at once", datagrams.len());
+    datagrams.extend(sender.poll_datagrams(started_at + 2 * SECOND));
+    receiver.output.inputs.clear();
+    for datagram in datagrams {
+        assert_eq!(receiver.handle_datagram(started_at + 2 * SECOND, &datagram.bytes), Ok(()));
+    }
+    let inputs = receiver.output.inputs.iter();
+    assert_eq!(inputs.filter(|input| matches!(input, TransportEvent::Message { .. })).count(), 4000);
 }
 
 #[test]

@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, REPLY_TIMEOUT};
+use pelagic_protocol::types::delivery::{
+    COPY_DELAY, DatagramLimiter, Delivery, FALLBACK_DURATION, MAX_DATAGRAM_DELAY, REPLY_TIMEOUT,
+};
 use pelagic_protocol::{Input, JobQueue, Lane, NetworkConditions};
 
 pub use self::hosts::Hardware;
@@ -25,9 +27,6 @@ use self::stream::{Segment, Stalled, Stream};
 use crate::cluster::{Cluster, trace};
 use crate::parameters::draw_duration;
 use crate::scheduler::{Envelope, Event, ProcessEvent, ProcessId, Scheduler};
-
-/// A node that is further behind drops datagrams as stale.
-const MAX_INPUT_BACKLOG: Duration = Duration::from_secs(2);
 
 pub(crate) enum PacketEvent {
     /// The protocol thread starts to encode what a batch of effects has sent.
@@ -71,6 +70,8 @@ struct Endpoint {
 pub(crate) struct PacketNetwork {
     hosts: Hosts,
     endpoints: HashMap<StreamId, Endpoint>,
+    /// By the local and the remote node.
+    limiters: HashMap<(usize, usize), DatagramLimiter<Duration>>,
     connection_count: u64,
     /// The messages of each node's current batch of effects.
     batches: BTreeMap<usize, Vec<Envelope>>,
@@ -102,8 +103,28 @@ impl PacketNetwork {
         sender: usize,
         recipient: usize,
     ) {
-        let content = Content::Probe { sent_at: cluster.now };
-        self.send_packet(cluster, scheduler, Packet { sender, recipient, content });
+        let packet = Packet { sender, recipient, content: Content::Probe { sent_at: cluster.now } };
+        match self.schedule_datagram(cluster, &packet) {
+            Some(Duration::ZERO) => self.send_packet(cluster, scheduler, packet),
+            Some(delay) => scheduler.schedule_event(delay, Event::Packet(PacketEvent::Send(packet))),
+            None => {}
+        }
+    }
+
+    /// Returns how long `packet` waits for its recipient's rate limit, or `None` if it is dropped.
+    fn schedule_datagram(&mut self, cluster: Cluster<'_>, packet: &Packet) -> Option<Duration> {
+        let limiter = self.limiters.entry((packet.sender, packet.recipient)).or_default();
+        limiter.schedule_datagram(cluster.now, packet.get_size(), packet.count_messages())
+    }
+
+    /// Returns whether the datagram `packet` is within its sender's rate limit.
+    fn admit_datagram(&mut self, cluster: Cluster<'_>, packet: &Packet) -> bool {
+        let limiter = self.limiters.entry((packet.recipient, packet.sender)).or_default();
+        let is_admitted = !limiter.is_throttled(cluster.now);
+        if is_admitted && !matches!(packet.content, Content::Messages { is_copy: true, .. }) {
+            limiter.record_received(cluster.now, packet.get_size(), packet.count_messages());
+        }
+        is_admitted
     }
 
     /// Starts the job on `queue` of node `index` unless it runs. Returns when to poll again, or `None` once it is complete.
@@ -135,6 +156,7 @@ impl PacketNetwork {
     /// Discards the connections, messages and jobs of node `index`.
     pub fn reset_node(&mut self, index: usize) {
         self.endpoints.retain(|id, _| id.local != index && id.remote != index);
+        self.limiters.retain(|(local, _), _| *local != index);
         self.running_jobs.retain(|(owner, _), _| *owner != index);
         self.batches.remove(&index);
         self.batch_ends.remove(&index);
@@ -259,10 +281,15 @@ impl PacketNetwork {
         }
         for ((recipient, copy_count), datagrams) in datagrams {
             for messages in datagrams {
+                let build_packet = |is_copy| Packet {
+                    sender,
+                    recipient,
+                    content: Content::Messages { messages: messages.clone(), is_copy },
+                };
+                let Some(delay) = self.schedule_datagram(cluster, &build_packet(false)) else { continue };
                 for copy_index in 0..u32::from(copy_count) {
-                    let packet = Packet { sender, recipient, content: Content::Messages(messages.clone()) };
-                    scheduler
-                        .schedule_event(COPY_DELAY * copy_index, Event::Packet(PacketEvent::Send(packet)));
+                    let event = Event::Packet(PacketEvent::Send(build_packet(copy_index > 0)));
+                    scheduler.schedule_event(delay + COPY_DELAY * copy_index, event);
                 }
             }
         }
@@ -342,9 +369,12 @@ impl PacketNetwork {
     }
 
     fn receive_packet(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, packet: Packet) {
+        if packet.count_messages() > 0 && !self.admit_datagram(cluster, &packet) {
+            return cluster.increment_counter("throttled_datagrams");
+        }
         let Packet { sender, recipient, content } = packet;
         let backlog = self.hosts.get_processor(cluster, recipient).get_backlog(cluster.now, recipient);
-        if backlog > MAX_INPUT_BACKLOG && !matches!(content, Content::Segment { .. }) {
+        if backlog > MAX_DATAGRAM_DELAY && !matches!(content, Content::Segment { .. }) {
             return cluster.increment_counter("dropped_packets");
         }
         let build_id = |lane| StreamId { local: recipient, remote: sender, lane };
@@ -352,7 +382,7 @@ impl PacketNetwork {
             Content::Segment { lane, connection_id, segment } => {
                 self.receive_segment(cluster, scheduler, build_id(lane), connection_id, segment);
             }
-            Content::Messages(messages) => {
+            Content::Messages { messages, .. } => {
                 self.endpoints
                     .entry(build_id(Lane::Certification))
                     .and_modify(|endpoint| endpoint.signature_sent_at = None);
@@ -362,8 +392,11 @@ impl PacketNetwork {
             Content::Probe { sent_at } => {
                 let answer =
                     Packet { sender: recipient, recipient: sender, content: Content::Answer { sent_at } };
-                let delay = self.run_on_thread(cluster, recipient, MESSAGE_COST);
-                scheduler.schedule_event(delay, Event::Packet(PacketEvent::Send(answer)));
+                let thread_delay = self.run_on_thread(cluster, recipient, MESSAGE_COST);
+                if let Some(delay) = self.schedule_datagram(cluster, &answer) {
+                    scheduler
+                        .schedule_event(delay.max(thread_delay), Event::Packet(PacketEvent::Send(answer)));
+                }
             }
             Content::Answer { sent_at } => {
                 let delay = self.run_on_thread(cluster, recipient, MESSAGE_COST);

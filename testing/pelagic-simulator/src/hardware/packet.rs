@@ -27,19 +27,40 @@ pub(crate) struct Packet {
 }
 
 pub(super) enum Content {
-    Segment { lane: Lane, connection_id: u64, segment: Segment },
-    Messages(Vec<Arc<[u8]>>),
-    Probe { sent_at: Duration },
-    Answer { sent_at: Duration },
+    Segment {
+        lane: Lane,
+        connection_id: u64,
+        segment: Segment,
+    },
+    /// The recipient charges no second copy to the rate limit.
+    Messages {
+        messages: Vec<Arc<[u8]>>,
+        is_copy: bool,
+    },
+    Probe {
+        sent_at: Duration,
+    },
+    Answer {
+        sent_at: Duration,
+    },
 }
 
 impl Packet {
+    /// Returns the number of messages of a datagram, or 0 for a segment.
+    pub(super) fn count_messages(&self) -> usize {
+        match &self.content {
+            Content::Segment { .. } => 0,
+            Content::Messages { messages, .. } => messages.len(),
+            Content::Probe { .. } | Content::Answer { .. } => 1,
+        }
+    }
+
     /// Returns its size on a link.
     pub(super) fn get_size(&self) -> usize {
         ETHERNET_HEADER_SIZE
             + match &self.content {
                 Content::Segment { segment, .. } => SEGMENT_HEADER_SIZE + segment.get_size(),
-                Content::Messages(messages) => DATAGRAM_HEADER_SIZE + compute_content_size(messages),
+                Content::Messages { messages, .. } => DATAGRAM_HEADER_SIZE + compute_content_size(messages),
                 Content::Probe { .. } | Content::Answer { .. } => DATAGRAM_HEADER_SIZE + PROBE_SIZE,
             }
     }
