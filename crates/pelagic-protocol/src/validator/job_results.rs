@@ -68,7 +68,7 @@ impl Validator {
                 }
             }
             SyncResult::HistoryVerified { peer, request, result } => {
-                match self.catch_up.history.handle_verified(request, result) {
+                match self.catch_up.history.handle_verified(replica.get_ledger(), request, result) {
                     Ok(certificates) => replica.insert_history(certificates),
                     Err(misbehavior) => context.report_misbehavior(peer, misbehavior),
                 }

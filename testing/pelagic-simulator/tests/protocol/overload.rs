@@ -86,19 +86,27 @@ fn member_on_a_slow_link_downloads_its_history_once() {
 fn long_stall_does_not_slow_the_catch_up_that_ends_it() {
     for seed in 0..3 {
         let [early, late] =
-            [1, 30].map(|seconds| measure_jittered_catch_up(seed, Duration::from_secs(seconds)));
+            [1, 30].map(|seconds| measure_jittered_catch_up(seed, 635, Duration::from_secs(seconds)));
         println!("seed {seed}: {early:?} after a short stall, and {late:?} after a long one");
         assert!(late < 2 * early && late < Duration::from_secs(8), "seed {seed}");
     }
 }
 
-/// Node 0 of 4 misses 635 heights, and returns `stall_duration` after node 1 has stopped. Returns how long the next
-/// height then takes.
-fn measure_jittered_catch_up(seed: u64, stall_duration: Duration) -> Duration {
+/// The simulated streams take reordering for loss, so each carries only about 25 kB/s.
+#[test]
+fn member_that_the_quorum_needs_fetches_2000_heights_within_14_seconds_under_jitter() {
+    let duration = measure_jittered_catch_up(0, 2000, Duration::from_secs(1));
+    println!("the stall ends after {duration:?}");
+    assert!(duration < Duration::from_secs(14), "P6: the stall ends after {duration:?}");
+}
+
+/// Node 0 of 4 misses `height_count` heights, and returns `stall_duration` after node 1 has stopped. Returns how long the
+/// next height then takes.
+fn measure_jittered_catch_up(seed: u64, height_count: u32, stall_duration: Duration) -> Duration {
     let mut simulation = start_chain(Parameters::new_with_hardware(seed, 4));
     simulation.crash_node(0);
     simulation.parameters.get_hardware().max_jitter = Duration::from_millis(100);
-    simulation.advance_time(simulation.genesis.schedule.round_interval * 635);
+    simulation.advance_time(simulation.genesis.schedule.round_interval * height_count);
     simulation.crash_node(1);
     simulation.advance_time(stall_duration);
     let (started_at, final_height) = (simulation.now, simulation.get_final_height());
