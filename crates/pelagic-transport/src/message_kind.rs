@@ -29,7 +29,7 @@ pub(crate) const KIND_NAMES: [&str; 14] = [
 /// Returns the index in [`KIND_NAMES`] of the kind of `message`.
 pub(crate) fn classify_message(message: &[u8]) -> usize {
     match message.strip_prefix(&[BACKGROUND_TAG]).unwrap_or(message).first() {
-        Some(0 | 10 | 11 | 13 | 0xe0..=0xe3) => 0,
+        Some(0 | 10 | 11 | 13..=15 | 0xe0..=0xe3) => 0,
         Some(&tag @ 1..=6) => tag.into(),
         Some(7) => 6,
         Some(8 | 9) => 7,
@@ -83,7 +83,8 @@ mod tests {
             sharing: Hash::ZERO,
         };
         let tally = Tally { scores: Vec::new(), signature: Ticket(Bytes([0; 48])) };
-        let cases: [(Message, _, _); 11] = [
+        let cases: [(Message, _, _); 12] = [
+            (Message::OutcomeRequest(Vec::new()), "agreement", false),
             (Message::LateVote { height: Height(1) }, "agreement", false),
             (Contribution::default().into(), "ceremony", true),
             (Message::Inventory(Inventory::default()), "inventory", false),

@@ -99,7 +99,7 @@ impl Delivery {
         is_retry: true,
     };
 
-    /// That of a [`Message::Wait`], which its sender repeats (C12).
+    /// That of the messages of a repair, which the collector starts again if one is lost (C12).
     const WAIT: Self = Self { uses_datagram: true, is_signature: false, is_retry: false, ..Self::RETRY };
 
     /// Returns the delivery of the encoded message `payload`.
@@ -114,7 +114,9 @@ impl Delivery {
                 AgreementMessage::Signature { .. } => (true, 1, true),
                 _ => (true, usize::MAX, false),
             },
-            Ok(Message::Wait(_)) => return Self::WAIT,
+            Ok(Message::Wait(_) | Message::OutcomeOffer(_) | Message::OutcomeRequest(_)) => {
+                return Self::WAIT;
+            }
             Ok(Message::Announcement(_)) => (true, usize::MAX, false),
             _ => (false, 0, false),
         };

@@ -30,6 +30,9 @@ pub const MAX_CLAIMED_SHARINGS: usize = 4;
 /// A member holds one verified and one unverified registration per peer.
 pub const MAX_REPORTED_REGISTRATIONS: usize = 2;
 
+/// The heights of one [`Message::OutcomeRequest`], which then fits a datagram.
+pub const MAX_REQUESTED_OUTCOME_COUNT: usize = 128;
+
 /// A collector's untrusted advice, which speeds up the check of its combined signature but never changes the result.
 pub type Hint = [u8; HINT_SIZE];
 
@@ -74,6 +77,10 @@ pub enum Message {
     Segment(Box<SegmentMessage>),
     /// From a collector, on the Certification lane.
     Wait(Wait),
+    /// A standing collector has the outcome of each step up to about these heights, on the Certification lane (C12).
+    OutcomeOffer([Height; Step::COUNT]),
+    /// The answer to an offer: up to [`MAX_REQUESTED_OUTCOME_COUNT`] heights whose outcomes the sender awaits.
+    OutcomeRequest(Vec<Height>),
 }
 
 /// A message about the seal of an ended segment of the history.
@@ -430,7 +437,9 @@ impl Message {
             | Self::Inventory(_)
             | Self::LateVote { .. }
             | Self::Announcement(_)
-            | Self::Wait(_) => Some(Lane::Certification),
+            | Self::Wait(_)
+            | Self::OutcomeOffer(_)
+            | Self::OutcomeRequest(_) => Some(Lane::Certification),
             Self::Poll { .. } | Self::Status(_) | Self::Challenge(_) | Self::Attestation(_) => None,
             Self::Ceremony(_)
             | Self::Segment(_)

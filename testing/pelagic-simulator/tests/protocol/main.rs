@@ -6,6 +6,7 @@ mod busy_handoffs;
 mod carry_overs;
 mod ceremonies;
 mod deadlocks;
+mod deep_pipelines;
 mod epochs;
 mod forks;
 mod freshness;

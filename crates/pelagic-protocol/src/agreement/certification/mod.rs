@@ -9,6 +9,7 @@ mod admission;
 mod branches;
 mod pacemaker;
 mod position_state;
+mod repair;
 mod variants;
 mod vote_queue;
 
@@ -24,7 +25,7 @@ use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
 use pelagic_types::message::{
-    AgreementMessage, Announcement, Hint, MAX_SOURCE_COUNT, Outcome, Wait, WireCertificate,
+    AgreementMessage, Announcement, Hint, MAX_SOURCE_COUNT, Outcome, WireCertificate,
 };
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::{HeightDelay, Step};
@@ -162,6 +163,7 @@ impl Certifier {
                 self.handle_attachments(context, replica, sender, Vec::from_iter(subject.to_outcome()))?;
                 if is_retry && sender != context.own_peer {
                     self.send_newest_outcomes(context, replica, position, sender, subject.to_outcome());
+                    self.collector.offer_outcomes(context, [sender], position, subject.get_step());
                 }
                 if let Some(index) = sender_index {
                     self.collector.record_sources(context, position, subject.get_step(), index, &sources);
@@ -199,18 +201,6 @@ impl Certifier {
         }
         self.collector.handle_announcement(context, sender, announcement);
         Ok(())
-    }
-
-    /// Takes in that the collector `sender` lacks signatures (C12).
-    pub fn handle_wait(&mut self, context: &mut Context, sender: PeerId, wait: Wait) {
-        if !wait.is_request {
-            self.collector.record_wait(context, sender, wait);
-        } else if let Some(state) = self.positions.get_mut(&Position::Height(wait.height))
-            && self.collector.admit_request(context, sender, wait.step)
-        {
-            state.handle_request(context, sender, wait.step);
-            context.trigger_timer(Timer::Agreement);
-        }
     }
 
     /// Takes in `outcome` if it is the first of its step.
@@ -374,15 +364,9 @@ impl Certifier {
             .min(admitted_depth.max(limits.min_pipeline_depth));
         let max_count = (max_pending_count + 1).max(limits.window_size);
         let pending_count = replica.get_blocks().measure_branches(final_height + 1, max_count);
-        let has_backlog = pending_count > max_pending_count;
-        // A long route counts as a queue in a lag (C10), and must not prolong it.
-        context.set_lagging(has_backlog);
-        self.is_lagging = has_backlog || self.is_lagging && is_overloaded(context);
+        self.is_lagging = pending_count > max_pending_count;
         context.set_lagging(self.is_lagging);
-        // Jitter also counts as an overload, and a short backlog then needs the lowest latency.
-        let is_saturated =
-            has_long_queue(context) || pending_count > 2 * admitted_depth && is_overloaded(context);
-        self.collector.update_saturation(context, is_saturated);
+        self.collector.update_saturation(context);
         let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
         let run_length = if self.is_lagging {
             compute_run_length(replica.get_schedule().round_interval, pending_count, admitted_depth)

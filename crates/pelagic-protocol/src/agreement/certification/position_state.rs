@@ -86,20 +86,22 @@ impl PositionState {
         self.reconnected_peers.insert(peer);
     }
 
-    /// Repeats the signatures of `step` for the collector `peer`, unless its request may have crossed them (C12).
-    pub fn handle_request(&mut self, context: &Context, peer: PeerId, step: Step) {
+    pub fn has_signed(&self, step: Step) -> bool {
+        self.step_times[step as usize].is_some()
+    }
+
+    /// Returns whether `step` is the newest, and no request of the collector `peer` can have crossed its signatures (C12).
+    pub fn may_repeat_signature(&self, context: &Context, peer: PeerId, step: Step) -> bool {
         let round_trip = context.find_base_round_trip(&peer).unwrap_or_default();
         let is_newest = self.step_times[step as usize + 1..].iter().all(Option::is_none);
-        if is_newest
+        is_newest
             && !self.is_held
             && self.step_times[step as usize]
                 .is_some_and(|time| context.now > time + round_trip + context.config.hedging_delay / 8)
-        {
-            self.forget_recipient(peer);
-        }
     }
 
-    fn forget_recipient(&mut self, peer: PeerId) {
+    /// Makes the next pass send `peer` the current signatures again.
+    pub fn forget_recipient(&mut self, peer: PeerId) {
         self.sent.iter_mut().for_each(|(_, recipients)| recipients.retain(|other| *other != peer));
     }
 

@@ -24,7 +24,7 @@ pub(super) const TIMEOUT_LIMIT: Limit = Limit { count: 1, round_trip_count: 1, b
 pub(super) const WIDENING_LIMIT: Limit = Limit { count: 1, round_trip_count: 8, burst_count: 4 };
 /// The messages of retries. The burst lets the reserves follow the backups without a delay.
 pub(super) const RETRY_LIMIT: Limit = Limit { count: 16, round_trip_count: 1, burst_count: 192 };
-/// The signatures that one collector asks for.
+/// The signatures and outcomes that one peer asks for, beyond the first repetition of each.
 pub(super) const REQUEST_LIMIT: Limit = Limit { count: 3, round_trip_count: 1, burst_count: 24 };
 
 /// What has been used of one [`Limit`].

@@ -1,16 +1,18 @@
 //! The signatures of one open position, and when this validator combines them (C5, C11).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_types::committee::Committee;
-use pelagic_types::identifiers::{Height, InstanceId, Position, View};
+use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
 use pelagic_types::message::{AgreementMessage, MemberSignature, Subject};
 use pelagic_types::pool::Pool;
 use pelagic_types::report::Step;
 use pelagic_types::statement::{Statement, Value, Vote, contains_index};
 
 use super::recipients::{Outcomes, Source, Subscriptions};
+use super::repair::Repetition;
 use super::sources::Sources;
 use super::standing::{StandingCollectors, is_distant};
 use super::targets::{Targets, Width};
@@ -42,6 +44,8 @@ pub(super) struct Collection {
     pub awaited: Option<AwaitedOutcome>,
     /// The newest step that this validator has signed.
     pub signed_step: Option<Step>,
+    /// What each peer has been sent again at its request (C12).
+    pub repetitions: BTreeSet<(PeerId, Repetition)>,
     pub has_reviewed_voters: bool,
     /// The message that announced this validator as a backup.
     pub ticket: Option<AgreementMessage>,
@@ -98,6 +102,7 @@ impl Collection {
             is_queued: false,
             awaited: None,
             signed_step: None,
+            repetitions: BTreeSet::new(),
             has_reviewed_voters: false,
             ticket: None,
             next_backup_notice_at: None,

@@ -37,10 +37,12 @@ use pelagic_types::report::Step;
 use proxy::Proxy;
 use recipients::Subscriptions;
 use repair::Repair;
+pub(super) use repair::Repetition;
 use sources::Sources;
 use standing::{StandingCollectors, find_round_trip, is_distant, is_nearby};
 use targets::Width;
 
+use crate::agreement::overload::has_long_queue;
 use crate::context::Context;
 use crate::replica::{Progress, VerifiedOutcome};
 use crate::timer::Timer;
@@ -104,8 +106,12 @@ impl Collector {
     }
 
     /// A saturation lasts until finality no longer lags, since the sole collectors then hide the queue from the probes (C10).
-    pub fn update_saturation(&mut self, context: &Context, is_saturated: bool) {
-        self.is_saturated = context.is_lagging() && (self.is_saturated || is_saturated);
+    pub fn update_saturation(&mut self, context: &Context) {
+        self.is_saturated = context.is_lagging() && self.is_saturated || has_long_queue(context);
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
     }
 
     /// Returns how much longer the lowest height waits for an outcome, since a saturated link or thread works on whole runs.

@@ -1,11 +1,15 @@
 //! What a standing collector does while it lacks signatures (C12). Only it knows whose they are, so it asks those
 //! members, and tells the others that more collectors would not help.
+//!
+//! A silent member may be slow, or may have lost a whole run of outcomes. Only it knows which, so the collector offers
+//! its outcomes, and the member asks for those that it lacks. A saturated link would drop such a run again, so it is
+//! repaired one height at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pelagic_types::identifiers::{Height, PeerId, Position};
-use pelagic_types::message::{Message, Wait};
+use pelagic_types::message::{MAX_REQUESTED_OUTCOME_COUNT, Message, Wait};
 use pelagic_types::report::Step;
 
 use super::budget::{Budget, REQUEST_LIMIT};
@@ -22,11 +26,18 @@ const MAX_WAIT_ROUND_TRIP_COUNT: u32 = 12;
 /// How often a collector asks for the signatures of one step of a height.
 const MAX_REQUEST_COUNT: u32 = 6;
 
+/// What a peer asks for again at one position.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Repetition {
+    Signature(Step),
+    Outcome(Step),
+}
+
 #[derive(Default)]
 pub(super) struct Repair {
     /// By step, when the next notice may leave.
     next_notice_times: [Duration; Step::COUNT],
-    /// The requests of each collector that has recently sent one.
+    /// The requests of each peer that has recently sent one.
     budgets: BTreeMap<PeerId, Budget>,
 }
 
@@ -93,11 +104,65 @@ impl Collector {
         }
     }
 
-    /// Returns whether this validator repeats its signature for the collector `sender`.
-    pub fn admit_request(&mut self, context: &mut Context, sender: PeerId, step: Step) -> bool {
+    /// Returns whether `sender` gets `repetition` at the open `position`. The first needs no budget: it at most doubles what
+    /// a height sends to that peer, and a budget would repair a run one height at a time.
+    pub fn admit_repetition(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        position: Position,
+        repetition: Repetition,
+    ) -> bool {
+        let Some(collection) = self.collections.get_mut(&position) else { return false };
+        let is_permitted = match repetition {
+            Repetition::Signature(step) => self.standing.contains_peer(step, &sender),
+            Repetition::Outcome(_) => self.standing.is_collector(&context.own_peer),
+        };
         self.repair.budgets.retain(|_, budget| !budget.is_unused(context.now));
-        self.standing.contains_peer(step, &sender)
-            && self.repair.budgets.entry(sender).or_default().poll_unit(context, REQUEST_LIMIT)
+        is_permitted
+            && (!self.is_saturated && collection.repetitions.insert((sender, repetition))
+                || self.repair.budgets.entry(sender).or_default().poll_unit(context, REQUEST_LIMIT))
+    }
+
+    /// Returns the latest step that has an outcome at the open `position`.
+    pub fn find_newest_outcome_step(&self, position: Position) -> Option<Step> {
+        let broadcasts = &self.collections.get(&position)?.outcomes.broadcasts;
+        Step::VALUES.into_iter().rfind(|step| broadcasts[*step as usize].is_some())
+    }
+
+    /// As a standing collector, tells `peers`, which lack the outcome of `step` at `position`, if it has higher ones.
+    pub fn offer_outcomes(
+        &self,
+        context: &mut Context,
+        peers: impl IntoIterator<Item = PeerId>,
+        position: Position,
+        step: Step,
+    ) {
+        let heights = Step::VALUES.map(|step| self.sources.find_highest_height(step));
+        if matches!(position, Position::Height(height) if height < heights[step as usize])
+            && self.standing.is_collector(&context.own_peer)
+            && !self.is_saturated
+        {
+            context.send_message(peers, Message::OutcomeOffer(heights));
+        }
+    }
+
+    /// Asks `sender` for each late outcome up to the offered `heights`. One that is only in a queue has preceded the offer.
+    pub fn handle_offer(&self, context: &mut Context, sender: PeerId, heights: [Height; Step::COUNT]) {
+        if self.is_saturated || !self.standing.is_collector(&sender) {
+            return;
+        }
+        let missing = Vec::from_iter(self.collections.iter().filter_map(|(position, collection)| {
+            let (Position::Height(height), Some(awaited)) = (*position, collection.awaited) else {
+                return None;
+            };
+            let is_late =
+                context.now >= awaited.signed_at + self.sources.compute_repair_delay(context, awaited.step);
+            (is_late && height <= heights[awaited.step as usize]).then_some(height)
+        }));
+        for heights in missing.chunks(MAX_REQUESTED_OUTCOME_COUNT) {
+            context.send_message([sender], Message::OutcomeRequest(heights.to_vec()));
+        }
     }
 
     /// Tells the members that await `step` of `height` from this validator that it lacks signatures.
@@ -167,10 +232,19 @@ impl Collector {
         if let Some(broadcast) = preceding {
             let uninformed =
                 missing.iter().filter(|(_, source)| count > 0 || source.starts_with(collection.own_index));
+            let uninformed = Vec::from_iter(uninformed.map(|(index, _)| *index));
             context.send_message(
-                uninformed.map(|(index, _)| committee.get_peer(*index)),
+                uninformed.iter().map(|index| committee.get_peer(*index)),
                 broadcast.message.clone(),
             );
+            let silent = uninformed.into_iter().filter(|index| {
+                self.subscriptions
+                    .find_newest_signature(*index, step)
+                    .is_some_and(|(signed_height, _)| signed_height < height)
+            });
+            let (peers, preceding_step) =
+                (silent.map(|index| committee.get_peer(index)), Step::VALUES[step as usize - 1]);
+            self.offer_outcomes(context, peers, Position::Height(height), preceding_step);
         }
         let recipients = missing.iter().map(|(index, _)| committee.get_peer(*index));
         context.send_message(recipients, Message::Wait(Wait { height, step, is_request: true }));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_types::identifiers::{PeerId, Position};
+use pelagic_types::identifiers::{Height, PeerId, Position};
 use pelagic_types::report::Step;
 
 use crate::context::Context;
@@ -65,6 +65,14 @@ impl Sources {
     /// Returns whether the deliverer of `step` has timed out, and no other has followed.
     pub fn has_lost_deliverer(&self, step: Step) -> bool {
         self.deliverers[step as usize].is_none() && self.failed_deliverers[step as usize].is_some()
+    }
+
+    /// Returns the highest height with an outcome of `step` or of a later step.
+    pub fn find_highest_height(&self, step: Step) -> Height {
+        match self.highest_positions[step as usize..].iter().flatten().max() {
+            Some(Position::Height(height)) => *height,
+            _ => Height(0),
+        }
     }
 
     pub fn has_delivered_above(&self, step: Step, position: Position) -> bool {

@@ -119,6 +119,10 @@ impl StandingCollectors {
         (*first_height..=*last_height).contains(&height).then_some(bitmap)
     }
 
+    pub fn is_collector(&self, peer: &PeerId) -> bool {
+        Step::VALUES.into_iter().any(|step| self.contains_peer(step, peer))
+    }
+
     pub fn contains_peer(&self, step: Step, peer: &PeerId) -> bool {
         self.leases[step as usize].find_lease(peer).is_some()
     }
