@@ -5,7 +5,7 @@ use pelagic_types::message::{MAX_REQUESTED_OUTCOME_COUNT, Outcome, Wait};
 use pelagic_types::misbehavior::Misbehavior;
 
 use super::Certifier;
-use crate::agreement::collector::Repetition;
+use crate::agreement::collector::{MIN_RUN_LENGTH, Repetition};
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::timer::Timer;
@@ -21,7 +21,9 @@ impl Certifier {
         let mut higher = self.positions.range(Position::Height(height)..).rev();
         let highest = higher
             .find_map(|(position, state)| match position {
-                Position::Height(other) if *other > height && state.has_signed(step) => Some(*other),
+                Position::Height(other) if *other >= height + MIN_RUN_LENGTH && state.has_signed(step) => {
+                    Some(*other)
+                }
                 _ => None,
             })
             .filter(|_| !self.collector.is_saturated());

@@ -37,7 +37,7 @@ use pelagic_types::report::Step;
 use proxy::Proxy;
 use recipients::Subscriptions;
 use repair::Repair;
-pub(super) use repair::Repetition;
+pub(super) use repair::{MIN_RUN_LENGTH, Repetition};
 use sources::Sources;
 use standing::{StandingCollectors, find_round_trip, is_distant, is_nearby};
 use targets::Width;

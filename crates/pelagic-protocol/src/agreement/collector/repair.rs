@@ -25,6 +25,8 @@ use crate::timer::Timer;
 const MAX_WAIT_ROUND_TRIP_COUNT: u32 = 12;
 /// How often a collector asks for the signatures of one step of a height.
 const MAX_REQUEST_COUNT: u32 = 6;
+/// Fewer higher heights are repaired one at a time, which sends nothing in vain.
+pub(crate) const MIN_RUN_LENGTH: u64 = 4;
 
 /// What a peer asks for again at one position.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,7 +132,7 @@ impl Collector {
         Step::VALUES.into_iter().rfind(|step| broadcasts[*step as usize].is_some())
     }
 
-    /// As a standing collector, tells `peers`, which lack the outcome of `step` at `position`, if it has higher ones.
+    /// As a standing collector, tells `peers`, which lack the outcome of `step` at `position`, if it has a run of higher ones.
     pub fn offer_outcomes(
         &self,
         context: &mut Context,
@@ -139,7 +141,7 @@ impl Collector {
         step: Step,
     ) {
         let heights = Step::VALUES.map(|step| self.sources.find_highest_height(step));
-        if matches!(position, Position::Height(height) if height < heights[step as usize])
+        if matches!(position, Position::Height(height) if height + MIN_RUN_LENGTH <= heights[step as usize])
             && self.standing.is_collector(&context.own_peer)
             && !self.is_saturated
         {
