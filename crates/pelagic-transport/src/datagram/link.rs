@@ -40,6 +40,8 @@ pub(super) struct Link {
     /// The peer's last turn in the sweep, until it answers a probe from no later. Only that answer is a sample, so
     /// no peer adds samples, or moves its turn.
     pub(super) swept_at: Option<Instant>,
+    /// Whether its datagrams worked at that turn.
+    pub(super) was_confirmed_at_turn: bool,
     /// Whether another peer has reported this one as silent since its last answer.
     pub(super) is_suspected: bool,
     /// When this validator last sent or heeded such a report.
@@ -64,6 +66,7 @@ impl Link {
         Self {
             path,
             swept_at: None,
+            was_confirmed_at_turn: false,
             is_suspected: false,
             reported_at: None,
             may_have_returned: false,

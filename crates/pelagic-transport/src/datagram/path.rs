@@ -95,6 +95,10 @@ impl Path {
         probes_stream
     }
 
+    pub(super) fn is_slow_round_trip(&self, round_trip: Duration) -> bool {
+        self.min_round_trip.is_some_and(|min_round_trip| round_trip > min_round_trip + DELAY_TOLERANCE)
+    }
+
     /// Returns the round trip of the faster medium.
     ///
     /// Only an answer on the stream shows that datagrams fail. A paused peer keeps getting datagrams, which cost less,
@@ -105,9 +109,8 @@ impl Path {
             self.stream_answer = Some((now, round_trip));
             return round_trip;
         }
-        let min_round_trip = self.min_round_trip.map_or(round_trip, |known| known.min(round_trip));
-        (self.min_round_trip, self.is_slow) =
-            (Some(min_round_trip), round_trip > min_round_trip + DELAY_TOLERANCE);
+        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |known| known.min(round_trip)));
+        self.is_slow = self.is_slow_round_trip(round_trip);
         // A pause or a shared queue lets no probe on the stream overtake an earlier datagram.
         let overtaking_answer = self.stream_answer.filter(|(answered_at, stream_round_trip)| {
             let age = now - *answered_at;

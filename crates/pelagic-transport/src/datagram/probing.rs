@@ -76,7 +76,14 @@ impl Endpoint {
         }
         let was_confirmed = link.path.is_confirmed();
         let round_trip = link.path.record_answer(now, medium, round_trip);
-        let is_awaited = link.swept_at.take_if(|swept_at| self.origin + sent_after <= *swept_at).is_some();
+        // After a loss, the stream's round trip includes its retransmissions. A datagram's includes only the queue.
+        let is_ambiguous = medium == Medium::Stream
+            && link.was_confirmed_at_turn
+            && link.path.is_slow_round_trip(round_trip);
+        let is_awaited = link
+            .swept_at
+            .take_if(|swept_at| self.origin + sent_after <= *swept_at && !is_ambiguous)
+            .is_some();
         if self.sampled_peers.insert(peer) || is_awaited {
             self.output.inputs.push(TransportEvent::RoundTrips(vec![(peer, round_trip)]));
         }
@@ -252,7 +259,7 @@ impl Endpoint {
             if self.responsiveness.is_responsive(&peer) {
                 self.answers.record_turn();
             }
-            link.swept_at = Some(now);
+            (link.swept_at, link.was_confirmed_at_turn) = (Some(now), link.path.is_confirmed());
             if !link.path.is_awaiting_answer()
                 || link.path.has_probe_expired(now, self.answers.get_probe_timeout())
             {

@@ -419,6 +419,20 @@ fn delays_a_burst_so_that_even_a_paused_peer_drops_none_of_it() {
 }
 
 #[test]
+fn answer_that_the_stream_has_retransmitted_is_no_sample_of_a_queue() {
+    let mut pair = Pair::connect();
+    let sent_at_us = (pair.now - pair.endpoints[0].origin).as_micros() as u64;
+    (pair.is_blocked, pair.is_stream_blocked) = ([true; 2], true);
+    pair.advance_time(SECOND);
+    let endpoint = &mut pair.endpoints[0];
+    endpoint.output.inputs.clear();
+    for _ in 0..2 {
+        endpoint.handle_stream_event(pair.now, PEER, StreamEvent::Control(Control::Answer { sent_at_us }));
+    }
+    assert!(!endpoint.output.inputs.iter().any(|input| matches!(input, TransportEvent::RoundTrips(_))));
+}
+
+#[test]
 fn paces_a_broadcast_within_a_bounded_time() {
     let datagram = Datagram { address: ([127, 0, 0, 1], 1).into(), bytes: vec![0; 560], needs_copy: false };
     for (count, expected) in
