@@ -466,3 +466,12 @@ fn no_command_prints_the_keys_of_a_file_that_it_gets_by_mistake() {
         }
     }
 }
+
+/// The default depends on the cores, and lets the protocol thread wait for the locks of low-priority threads.
+#[test]
+fn allocator_has_an_arena_for_each_thread() {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_pelagic"));
+    let output = command.arg("--version").env("_RJEM_MALLOC_CONF", "stats_print:true").output().unwrap();
+    let statistics = String::from_utf8_lossy(&output.stderr);
+    assert!(statistics.contains("opt.narenas: 256"), "{statistics}");
+}
