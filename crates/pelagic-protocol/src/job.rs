@@ -15,6 +15,8 @@ pub enum JobQueue {
     Storage,
     /// File access on behalf of peers.
     Serving,
+    /// Writing and erasing keys. It takes no processor time, and must not wait for other jobs (P2).
+    Secrets,
 }
 
 type Task = Box<dyn FnOnce(&dyn Store, SecretAccess<'_>) -> io::Result<Box<dyn JobResult>> + Send>;

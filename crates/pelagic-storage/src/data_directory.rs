@@ -276,7 +276,11 @@ impl SecretStore for DataDirectory {
     }
 
     fn erase_secret(&self, name: &str) -> io::Result<()> {
-        Ok(self.secrets.retry_on_vault_failure(|| monitor_access(|| self.secrets.erase_secret(name)))?)
+        self.erase_secrets(&[name])
+    }
+
+    fn erase_secrets(&self, names: &[&str]) -> io::Result<()> {
+        Ok(self.secrets.retry_on_vault_failure(|| monitor_access(|| self.secrets.erase_secrets(names)))?)
     }
 }
 

@@ -133,15 +133,16 @@ impl ErasureRecord {
         self.repair_files()
     }
 
-    /// Durably adds a secret. `stored_names` are all secrets that the node holds.
-    pub(crate) fn add_secret<'a>(
+    /// Durably adds `secrets`, with their contents. `stored_names` are all secrets that the node holds.
+    pub(crate) fn add_secrets<'a>(
         &mut self,
-        name: &str,
-        content: &[u8],
-        stored_names: impl Iterator<Item = &'a str>,
+        secrets: &[(&str, &[u8])],
+        stored_names: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<(), FileError> {
-        self.entries.add_secret(name, content, stored_names);
-        self.repair_files()
+        secrets
+            .iter()
+            .for_each(|(name, content)| self.entries.add_secret(name, content, stored_names.clone()));
+        if secrets.is_empty() { Ok(()) } else { self.repair_files() }
     }
 
     /// Durably removes a secret that the node stores again.
@@ -227,8 +228,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let read_record = || read_record(directory.path(), &["identity"]);
         let mut incomplete = read_record();
-        read_record().add_secret("earlier", &[1], empty()).unwrap();
-        incomplete.add_secret("later", &[2], empty()).unwrap();
+        read_record().add_secrets(&[("earlier", &[1])], empty()).unwrap();
+        incomplete.add_secrets(&[("later", &[2])], empty()).unwrap();
         assert!(
             read_record().contains_secret("earlier", &[1]) && read_record().contains_secret("later", &[2])
         );
@@ -239,7 +240,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let read_record = || read_record(directory.path(), &["identity"]);
         let mut record = read_record();
-        ["erased", "imported"].iter().for_each(|name| record.add_secret(name, &[1], empty()).unwrap());
+        ["erased", "imported"].iter().for_each(|name| record.add_secrets(&[(name, &[1])], empty()).unwrap());
         record.remove_secret("imported", &[1]).unwrap();
         for path in record.locations[0].list_paths() {
             std::fs::remove_file(path).unwrap();
@@ -269,11 +270,13 @@ mod tests {
     fn failed_write_uses_the_next_location() {
         let directory = tempfile::tempdir().unwrap();
         read_record(directory.path(), &["absent/identity", "data"])
-            .add_secret("erased", &[1], empty())
+            .add_secrets(&[("erased", &[1])], empty())
             .unwrap();
         assert!(read_record(directory.path(), &["identity", "data"]).contains_secret("erased", &[1]));
         assert!(
-            read_record(directory.path(), &["absent/identity"]).add_secret("erased", &[1], empty()).is_err()
+            read_record(directory.path(), &["absent/identity"])
+                .add_secrets(&[("erased", &[1])], empty())
+                .is_err()
         );
     }
 }

@@ -102,7 +102,7 @@ impl SecretDirectory {
                     name,
                     "erasing a secret again; if data_directory was restored, destroy its backup"
                 );
-                state.erase_secret(&name)?;
+                state.erase_secrets(&[&name])?;
             } else {
                 state.files.convert_secret(&name, &content)?;
                 state.copies.insert(name, content);
@@ -128,7 +128,7 @@ impl SecretDirectory {
             [path, get_parent_directory(path)].iter().all(|path| access(*path, Access::WRITE_OK).is_ok());
         if !self.has_erased_secret(IMPORTED_FILE, &content) {
             store_secrets(is_erasable)?;
-            self.record_erasure(&self.state.lock(), IMPORTED_FILE, &content)?;
+            self.record_erasures(&self.state.lock(), &[(IMPORTED_FILE, &content)])?;
         }
         if is_erasable {
             return Ok(erase_file(disk, path)?);
@@ -160,17 +160,21 @@ impl SecretDirectory {
         self.erasures.lock().as_ref().is_some_and(|erasures| erasures.contains_secret(name, content))
     }
 
-    /// Durably erases `name`, if it exists.
-    pub(crate) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
+    /// Durably erases those of `names` that exist, in that order. They share their syncs.
+    pub(crate) fn erase_secrets(&self, names: &[&str]) -> Result<(), FileError> {
         let mut state = self.state.lock();
-        if let Some(content) = state.copies.get(name) {
-            self.record_erasure(&state, name, content)?;
-        }
+        let secrets = names.iter().filter_map(|name| Some((*name, &state.copies.get(*name)?[..])));
+        self.record_erasures(&state, &Vec::from_iter(secrets))?;
         // Only now is it certain that this directory is the one in use: a start on an empty mount point erases no share.
-        if matches!(SecretName::parse_name(name), Some(SecretName::Share { .. })) {
+        if names.iter().any(|name| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }))) {
             state.erase_unmatched_keys_and_files()?;
         }
-        state.erase_secret(name)
+        state.erase_secrets(names)
+    }
+
+    #[cfg(test)]
+    fn erase_secret(&self, name: &str) -> Result<(), FileError> {
+        self.erase_secrets(&[name])
     }
 
     /// Writes each secret again whose file or wrapping key is missing or corrupt, and likewise the erasure record. A failure
@@ -242,18 +246,19 @@ impl SecretDirectory {
         self.erasures.lock().as_mut().map_or(Ok(()), |erasures| erasures.record_floor(names))
     }
 
-    fn record_erasure(&self, state: &State, name: &str, content: &[u8]) -> Result<(), FileError> {
-        self.erasures.lock().iter_mut().try_for_each(|erasures| {
-            erasures.add_secret(name, content, state.copies.keys().map(String::as_str))
-        })
+    fn record_erasures(&self, state: &State, secrets: &[(&str, &[u8])]) -> Result<(), FileError> {
+        self.erasures
+            .lock()
+            .iter_mut()
+            .try_for_each(|erasures| erasures.add_secrets(secrets, state.copies.keys().map(String::as_str)))
     }
 }
 
 impl State {
-    fn erase_secret(&mut self, name: &str) -> Result<(), FileError> {
-        self.copies.remove(name);
-        self.files.erase_plain_secret(name)?;
-        self.files.erase_wrapped_secret(name)
+    fn erase_secrets(&mut self, names: &[&str]) -> Result<(), FileError> {
+        self.copies.retain(|name, _| !names.contains(&name.as_str()));
+        self.files.erase_plain_secrets(names)?;
+        names.iter().try_for_each(|name| self.files.erase_wrapped_secret(name))
     }
 
     /// Destroys the wrapping keys that a lost or rolled-back disk left, and deletes the files that have lost theirs.

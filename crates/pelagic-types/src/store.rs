@@ -44,6 +44,10 @@ pub trait SecretStore: Store {
     fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()>;
     /// Overwrites and deletes the secret `name` if it exists. The erasure is durable on return.
     fn erase_secret(&self, name: &str) -> io::Result<()>;
+    /// Like [`Self::erase_secret`] for each of `names`, in order. A store may share syncs between them.
+    fn erase_secrets(&self, names: &[&str]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.erase_secret(name))
+    }
     /// Returns whether a record that outlasts a rollback of the store shows that this secret has been erased.
     fn has_erased_secret(&self, _name: &str, _contents: &[u8]) -> bool {
         false

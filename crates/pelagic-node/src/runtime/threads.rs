@@ -89,20 +89,21 @@ impl Drop for RuntimeThread {
     }
 }
 
-/// One low-priority thread per [`JobQueue`]. A thread ends after this is dropped and its queue is empty.
+/// One thread per [`JobQueue`]. A thread ends after this is dropped and its queue is empty.
 pub(crate) struct JobThreads {
     arithmetic: mpsc::Sender<Job>,
     storage: mpsc::Sender<Job>,
     serving: mpsc::Sender<Job>,
+    secrets: mpsc::Sender<Job>,
 }
 
 impl JobThreads {
     pub(crate) fn spawn(directory: &Arc<DataDirectory>, driver: &DriverHandle) -> io::Result<Self> {
-        let spawn_thread = |name: &str| -> io::Result<_> {
+        let spawn_thread = |name: &str, priority: Priority| -> io::Result<_> {
             let (sender, jobs) = mpsc::channel::<Job>();
             let (directory, driver) = (directory.clone(), driver.clone());
             std::thread::Builder::new().name(name.into()).spawn(move || {
-                Priority::Low.apply_to_thread();
+                priority.apply_to_thread();
                 for job in jobs {
                     match job.run(&*directory) {
                         Ok(output) => driver.deliver_input(Input::JobCompleted(output)),
@@ -113,9 +114,10 @@ impl JobThreads {
             Ok(sender)
         };
         Ok(Self {
-            arithmetic: spawn_thread("arithmetic")?,
-            storage: spawn_thread("storage")?,
-            serving: spawn_thread("serving")?,
+            arithmetic: spawn_thread("arithmetic", Priority::Low)?,
+            storage: spawn_thread("storage", Priority::Low)?,
+            serving: spawn_thread("serving", Priority::Low)?,
+            secrets: spawn_thread("secrets", Priority::Normal)?,
         })
     }
 
@@ -124,6 +126,7 @@ impl JobThreads {
             JobQueue::Arithmetic => &self.arithmetic,
             JobQueue::Storage => &self.storage,
             JobQueue::Serving => &self.serving,
+            JobQueue::Secrets => &self.secrets,
         };
         // The thread is gone only after a failure, for which it has already stopped the node.
         let _ = queue.send(job);

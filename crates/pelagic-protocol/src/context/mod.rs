@@ -238,7 +238,7 @@ impl Context {
     /// Has `signer` generate the secret `name`, and stores it in the background.
     pub fn generate_secret(&mut self, signer: &mut Signer, name: SecretName) {
         if let Some(secret) = signer.get_keys_mut().generate_secret(name, &mut self.rng) {
-            self.spawn_secret_job(JobQueue::Storage, |store| {
+            self.spawn_secret_job(JobQueue::Secrets, |store| {
                 secret.write_to(store).map(SecretResult::Stored)
             });
         }

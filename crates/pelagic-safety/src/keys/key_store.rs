@@ -37,7 +37,8 @@ impl Erasure {
     /// Erases the shares last: after a crash, a remaining key could derive an erased one again.
     pub fn apply_to(mut self, store: SecretAccess<'_>) -> io::Result<Vec<SecretName>> {
         self.0.sort_by_key(|name| matches!(name, SecretName::Share { .. }));
-        self.0.iter().try_for_each(|name| store.0.erase_secret(&name.to_string())).map(|()| self.0)
+        let names = Vec::from_iter(self.0.iter().map(SecretName::to_string));
+        store.0.erase_secrets(&Vec::from_iter(names.iter().map(String::as_str))).map(|()| self.0)
     }
 }
 

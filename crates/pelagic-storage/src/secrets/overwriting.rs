@@ -50,19 +50,38 @@ pub(crate) fn recover_temporary_file(disk: &Disk, path: &Path) -> Result<(), Fil
 
 /// Durably overwrites and deletes `path`, if it exists.
 pub(crate) fn erase_file(disk: &Disk, path: &Path) -> Result<(), FileError> {
-    let temporary_path = append_suffix(path, TEMPORARY_SUFFIX);
-    if allow_missing(disk.rename_file(path, &temporary_path))?.is_some() {
-        disk.sync_parent_directory(path)?;
+    erase_files(disk, &[path])
+}
+
+/// Like [`erase_file`], for `paths` of one directory, which is synced twice in all.
+pub(super) fn erase_files(disk: &Disk, paths: &[impl AsRef<Path>]) -> Result<(), FileError> {
+    let temporary_paths =
+        Vec::from_iter(paths.iter().map(|path| append_suffix(path.as_ref(), TEMPORARY_SUFFIX)));
+    let mut renamed_path = None;
+    for (path, temporary_path) in paths.iter().zip(&temporary_paths) {
+        renamed_path = allow_missing(disk.rename_file(path.as_ref(), temporary_path))?
+            .map(|()| temporary_path)
+            .or(renamed_path);
     }
-    erase_temporary_file(disk, &temporary_path)
+    renamed_path.map_or(Ok(()), |path| disk.sync_parent_directory(path))?;
+    erase_temporary_files(disk, &temporary_paths)
 }
 
 /// Like [`erase_file`], for a file that every start erases.
 pub(crate) fn erase_temporary_file(disk: &Disk, path: &Path) -> Result<(), FileError> {
-    let Some(file) = allow_missing(disk.open_file(path, OpenOptions::WRITE))? else { return Ok(()) };
-    overwrite_file(file)?;
-    disk.delete_file(path)?;
-    disk.sync_parent_directory(path)
+    erase_temporary_files(disk, &[path])
+}
+
+fn erase_temporary_files(disk: &Disk, paths: &[impl AsRef<Path>]) -> Result<(), FileError> {
+    let mut deleted_path = None;
+    for path in paths.iter().map(AsRef::as_ref) {
+        if let Some(file) = allow_missing(disk.open_file(path, OpenOptions::WRITE))? {
+            overwrite_file(file)?;
+            disk.delete_file(path)?;
+            deleted_path = Some(path);
+        }
+    }
+    deleted_path.map_or(Ok(()), |path| disk.sync_parent_directory(path))
 }
 
 /// Erases `path` if it holds only zeros, which an interrupted erasure left before data directory version 4.

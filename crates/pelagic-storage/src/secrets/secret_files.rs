@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use super::overwriting::{erase_file, replace_secret_file};
+use super::overwriting::{erase_file, erase_files, replace_secret_file};
 use super::{Secret, WrappingKeys};
 use crate::blobs::{BlobDirectory, compute_checksum};
 use crate::files::FileError;
@@ -94,13 +94,16 @@ impl SecretFiles {
             self.write_secret(name, content)?;
         }
         match self.wrapping {
-            Wrapping::Enabled(_) => self.erase_plain_secret(name),
+            Wrapping::Enabled(_) => self.erase_plain_secrets(&[name]),
             _ => self.erase_wrapped_secret(name),
         }
     }
 
-    pub(super) fn erase_plain_secret(&self, name: &str) -> Result<(), FileError> {
-        erase_file(self.blobs.get_disk(), &self.blobs.get_path(name))
+    pub(super) fn erase_plain_secrets(&self, names: &[&str]) -> Result<(), FileError> {
+        erase_files(
+            self.blobs.get_disk(),
+            &Vec::from_iter(names.iter().map(|name| self.blobs.get_path(name))),
+        )
     }
 
     pub(super) fn erase_wrapped_secret(&mut self, name: &str) -> Result<(), FileError> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::time::Duration;
 
 use fastrand::Rng;
 use pelagic_files::{Disk, FileError};
@@ -66,7 +67,7 @@ impl KeyVault for FileVault {
 #[derive(Debug)]
 enum Step {
     Write(usize),
-    Erase(usize),
+    Erase(Vec<usize>),
 }
 
 fn derive_secret(index: usize) -> (String, [u8; 32]) {
@@ -121,7 +122,13 @@ impl Workload for SecretWorkload {
             (0..).filter(|index| !self.erased.contains(index)).nth(rng.usize(..ACTIVE_COUNT)).unwrap();
         let is_write = rng.u8(..3) > 0;
         self.permitted.entry(index).or_insert([false].into()).insert(is_write);
-        if is_write { Step::Write(index) } else { Step::Erase(index) }
+        if is_write {
+            return Step::Write(index);
+        }
+        // An erasure of the higher active secret includes the lower one.
+        let indices = Vec::from_iter((0..=index).filter(|index| !self.erased.contains(index)));
+        indices.iter().for_each(|index| _ = self.permitted.entry(*index).or_default().insert(false));
+        Step::Erase(indices)
     }
 
     fn run_step(
@@ -136,10 +143,11 @@ impl Workload for SecretWorkload {
                 directory.write_secret(&name, &content)?;
                 self.permitted.insert(index, [true].into());
             }
-            Step::Erase(index) => {
-                directory.erase_secret(&derive_secret(index).0)?;
-                self.permitted.insert(index, [false].into());
-                self.erased.insert(index);
+            Step::Erase(ref indices) => {
+                let names = Vec::from_iter(indices.iter().map(|index| derive_secret(*index).0));
+                directory.erase_secrets(&Vec::from_iter(names.iter().map(String::as_str)))?;
+                self.permitted.extend(indices.iter().map(|index| (*index, [false].into())));
+                self.erased.extend(indices);
                 self.assert_erased(disk);
             }
         }
@@ -161,4 +169,18 @@ fn failure_of_any_write_loses_and_leaks_no_secret() {
     select_seeds(3).for_each(|seed| {
         explore_failures(&SecretWorkload::from_seed(seed), &SimulatedDisk::new(0), SEARCH, seed)
     });
+}
+
+/// A refresh supersedes a key, a floor and a share. A busy disk takes a quarter of a second per sync.
+#[test]
+fn erasure_of_three_secrets_takes_nine_syncs() {
+    let disk = SimulatedDisk::new(0);
+    let directory = open_directory_of(&disk, create_owner(), Wrapping::Disabled).unwrap();
+    let secrets = [0, 1, 2].map(derive_secret);
+    secrets.iter().for_each(|(name, content)| directory.write_secret(name, content).unwrap());
+    disk.set_sync_duration(Duration::from_secs(1));
+    let started_at = disk.get_disk().read_clock();
+    directory.erase_secrets(&secrets.each_ref().map(|(name, _)| name.as_str())).unwrap();
+    assert_eq!((disk.get_disk().read_clock() - started_at).as_secs(), 9);
+    assert!(secrets.iter().all(|(_, content)| !disk.contains_bytes(content)));
 }

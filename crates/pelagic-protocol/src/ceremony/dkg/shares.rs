@@ -78,7 +78,7 @@ impl Shares {
             context.generate_secret(signer, SecretName::Floor(floor));
         }
         if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {
-            context.spawn_secret_job(JobQueue::Storage, |store| {
+            context.spawn_secret_job(JobQueue::Secrets, |store| {
                 erasure.apply_to(store).map(SecretResult::Erased)
             });
         }
