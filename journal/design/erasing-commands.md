@@ -31,6 +31,8 @@ Only the chosen ones were built.
 
 `relocation_search.rs` kills the sender, the receiver, and the erasure of a copy at each of their calls of `fsync`, `fdatasync`, `rename` and `unlink`. Seeded actions on three hosts follow: moves over four kinds of channel with further kills, decommissionings, abandoned moves and handoffs. After each, the share must exist, at most one host may start, and that one must have the whole list. It simulates no power loss.
 
+It fails within a second on 0.4.0, without the refusal of a second target, and without the merge of the list. Its first long run failed once by its own fault: of two fenced senders, it tried to resume the stale one. No invariant was broken, but the trace showed that the fence's advice was unsafe for a stale sender, whose receiver has run a handoff since. The advice now requires a new host that has never run the validator. 30 seeds per step then passed.
+
 ## Remaining
 
 A copy that shares a linked `secrets/` and has never been started leaves no trace, so erasing the original before that start erases both.

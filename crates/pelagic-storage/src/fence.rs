@@ -55,7 +55,8 @@ impl Fence {
         match self {
             Self::Sending { .. } => {
                 "`pelagic migrate` has not finished; run it again with the same new host. To stay here or choose another, \
-                 make sure that the new host has no copy (`pelagic decommission --force` erases one), and delete fence.json"
+                 make sure that the new host has never run the validator, erase its copy with `pelagic decommission --force`, \
+                 and delete fence.json"
             }
             Self::Receiving { .. } => {
                 "it has an incomplete copy; run `pelagic migrate` on the old host again"

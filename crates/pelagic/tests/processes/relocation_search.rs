@@ -139,8 +139,11 @@ impl<'a> Hosts<'a> {
             && stored.is_ok_and(|stored| stored.starts_with(&content))
     }
 
+    /// Skips a sender whose receiver has run a handoff since.
     fn find_sender(&self) -> Option<usize> {
-        (0..HOST_COUNT).find(|host| matches!(self.read_fence(*host), Some(Fence::Sending { .. })))
+        (0..HOST_COUNT).find(|host| {
+            matches!(self.read_fence(*host), Some(Fence::Sending { .. })) && self.is_holder(*host)
+        })
     }
 
     /// Starts each host that has data, checks the invariants, and returns the one that can sign.
@@ -223,7 +226,7 @@ impl<'a> Hosts<'a> {
     }
 
     fn abandon_move(&mut self) -> bool {
-        let Some(source) = self.find_sender().filter(|host| self.is_holder(*host)) else { return false };
+        let Some(source) = self.find_sender() else { return false };
         for host in (0..HOST_COUNT).filter(|host| *host != source) {
             self.run_action(Action::Decommission { host, is_forced: true, crash: 0 });
         }
