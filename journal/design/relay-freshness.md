@@ -53,7 +53,7 @@ members, the liar is just its upstream. 0.3.0 served `latest` here if its upstre
 **Telling a liar from a committee without a quorum while running.** Neither can produce a proof. A running relay must stay ready in such a stall, so its readiness still
 rests on unsigned claims. That cannot lower `latest`. For honest validators, the claim now covers the possible next committees once the handoff height is certified.
 
-**A snapshot of the relay's memory** resumes without a start.
+**A snapshot of the relay's memory** resumes without a start. Only a jump of the wall clock shows it (`../bugs/158-newest-only-watchers.md`).
 
 ## Results
 

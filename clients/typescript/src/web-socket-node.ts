@@ -5,6 +5,9 @@ import { WebSocket } from "ws";
 import { lookUpHost } from "./lookup-node.ts";
 import { MAX_MESSAGE_SIZE, type Socket, type SocketFactory } from "./socket-stream.ts";
 
+/** Each fragment keeps its whole read of up to 64 KiB in memory. A server sends none. */
+const MAX_FRAGMENT_COUNT = 16;
+
 export const createWebSocket: SocketFactory = (url, authorization) => {
   const connectOptions = { lookup: lookUpHost };
   const socket = new WebSocket(url, {
@@ -12,6 +15,7 @@ export const createWebSocket: SocketFactory = (url, authorization) => {
     agent: (url.startsWith("wss:") ? https : http).globalAgent,
     headers: { "user-agent": "pelagic-client", ...(authorization && { authorization }) },
     maxPayload: MAX_MESSAGE_SIZE,
+    maxFragments: MAX_FRAGMENT_COUNT,
     perMessageDeflate: false,
   });
   // The global agent sends a TCP keep-alive each second, which costs an endpoint on standby 4.5 MB a day.

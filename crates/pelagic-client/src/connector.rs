@@ -35,7 +35,7 @@ pub(crate) fn check_root_certificates(base_url: &str) -> Result<(), crate::Endpo
 }
 
 #[cfg(feature = "https")]
-pub(crate) fn create_connector(base_url: &str) -> Connector {
+pub(crate) fn create_connector(base_url: &str, tcp_connector: TcpConnector) -> Connector {
     let roots = if base_url.starts_with("https:") {
         Arc::clone(&SYSTEM_ROOTS)
     } else {
@@ -49,10 +49,10 @@ pub(crate) fn create_connector(base_url: &str) -> Connector {
         .expect("the provider supports the default TLS versions")
         .with_root_certificates(roots)
         .with_no_client_auth();
-    (TcpConnector::default(), config).into()
+    (tcp_connector, config).into()
 }
 
 #[cfg(not(feature = "https"))]
-pub(crate) fn create_connector(_base_url: &str) -> Connector {
-    TcpConnector::default()
+pub(crate) fn create_connector(_base_url: &str, tcp_connector: TcpConnector) -> Connector {
+    tcp_connector
 }

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::base_url::BaseUrl;
 use crate::connector::{Connector, create_connector};
 use crate::running_clock::MAX_TIMER_DELAY;
+use crate::tcp_connector::{AddressFilter, TcpConnector};
 use crate::{EndpointError, InvalidEndpoint, estimate_decoded_size};
 
 /// Holds any page of certificates, and any epoch document.
@@ -63,6 +64,7 @@ const API_ERROR_CODES: &[&str] = &[
 #[derive(Clone)]
 pub struct Endpoint {
     base_url: Arc<BaseUrl>,
+    address_filter: Option<AddressFilter>,
     pool: Arc<legacy::Client<Connector, Empty<Bytes>>>,
 }
 
@@ -102,17 +104,22 @@ impl From<ErrorDetails> for EndpointError {
 }
 
 impl Endpoint {
-    fn new(base_url: Arc<BaseUrl>) -> Self {
+    fn new(base_url: Arc<BaseUrl>, address_filter: Option<AddressFilter>) -> Self {
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .build(create_connector(&base_url.text));
-        Self { base_url, pool: Arc::new(pool) }
+            .build(create_connector(&base_url.text, TcpConnector::new(address_filter)));
+        Self { base_url, address_filter, pool: Arc::new(pool) }
     }
 
     /// Returns the same endpoint with connections of its own, for use on another async runtime.
     pub fn clone_with_new_pool(&self) -> Self {
-        Self::new(Arc::clone(&self.base_url))
+        Self::new(Arc::clone(&self.base_url), self.address_filter)
+    }
+
+    /// Returns the same endpoint, which connects only while every address of its host `is_allowed`.
+    pub fn restrict_addresses(self, is_allowed: fn(std::net::IpAddr) -> bool) -> Self {
+        Self::new(self.base_url, Some(is_allowed))
     }
 
     /// Returns the secret value of the `Authorization` header, if the URL has credentials.
@@ -244,7 +251,7 @@ impl FromStr for Endpoint {
     type Err = InvalidEndpoint;
 
     fn from_str(url: &str) -> Result<Self, InvalidEndpoint> {
-        Ok(Self::new(Arc::new(url.parse()?)))
+        Ok(Self::new(Arc::new(url.parse()?), None))
     }
 }
 

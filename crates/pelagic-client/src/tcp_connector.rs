@@ -1,7 +1,7 @@
 //! Resolves an endpoint's host name, and connects to it.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll};
@@ -15,13 +15,21 @@ use tokio::task::{AbortHandle, spawn_blocking};
 
 type Lookup = Shared<BoxFuture<'static, Result<Vec<SocketAddr>, Arc<io::Error>>>>;
 
+/// Returns whether a connection to an address is allowed.
+pub(crate) type AddressFilter = fn(IpAddr) -> bool;
+
 /// Connects to one endpoint, so every URI must have the same host and port.
 #[derive(Clone, Default)]
 pub(crate) struct TcpConnector {
     last_lookup: Arc<Mutex<Option<(AbortHandle, Lookup)>>>,
+    address_filter: Option<AddressFilter>,
 }
 
 impl TcpConnector {
+    pub(crate) fn new(address_filter: Option<AddressFilter>) -> Self {
+        Self { address_filter, ..Self::default() }
+    }
+
     /// Returns the running lookup, or else starts `look_up`. A lookup cannot be cancelled, so one per request could
     /// occupy all blocking threads of the runtime.
     fn share_lookup(&self, look_up: impl FnOnce() -> io::Result<Vec<SocketAddr>> + Send + 'static) -> Lookup {
@@ -58,6 +66,12 @@ impl tower_service::Service<Uri> for TcpConnector {
                     lookup.await.map_err(|error| io::Error::new(error.kind(), error))?
                 }
             };
+            if let Some(is_allowed) = connector.address_filter
+                && let Some(address) = addresses.iter().find(|address| !is_allowed(address.ip()))
+            {
+                let message = format!("the address {address} is not allowed for this endpoint");
+                return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+            }
             let stream = connect_to_any(interleave_families(addresses), None, TcpStream::connect).await?;
             stream.set_nodelay(true)?;
             Ok(TokioIo::new(stream))

@@ -24,7 +24,7 @@ const READ_BUFFER_SIZE: usize = 16 << 10;
 /// Bounds the pongs for a server that sends pings and does not read. Beyond it, only the last ping is answered.
 const MAX_WRITE_BUFFER_SIZE: usize = 4 << 10;
 /// The statuses with which proxies refuse to upgrade a connection.
-const REFUSAL_STATUSES: [u16; 5] = [400, 403, 405, 426, 501];
+const REFUSAL_STATUSES: [u16; 7] = [400, 403, 404, 405, 426, 501, 502];
 
 pub(crate) struct WebSocket(WebSocketStream<TokioIo<Upgraded>>);
 

@@ -1,9 +1,8 @@
 //! The heights that the server may serve.
 
 use std::ops::RangeInclusive;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use pelagic_history::History;
 use tokio::sync::{Mutex, watch};
@@ -19,6 +18,8 @@ pub(crate) struct Progress {
     pub(crate) advance_time: Option<Instant>,
     /// Whether the host has caught up, so that `final_height` is the chain's latest.
     pub(crate) is_ready: bool,
+    /// After this time, `is_ready` no longer holds.
+    ready_deadline: Option<SystemTime>,
 }
 
 impl Progress {
@@ -34,14 +35,12 @@ pub(crate) struct ChainView {
     progress: watch::Sender<Progress>,
     /// Lets concurrent requests for an unsynced height share one `fsync`.
     sync_lock: Mutex<()>,
-    /// Whether the last poll of [`crate::Host::check_readiness`] failed.
-    pub(crate) is_host_unready: AtomicBool,
 }
 
 impl ChainView {
     pub(crate) fn new(host: Arc<dyn Host>) -> Self {
-        let (history, progress, sync_lock, is_host_unready) = Default::default();
-        Self { host, history, progress, sync_lock, is_host_unready }
+        let (history, progress, sync_lock) = Default::default();
+        Self { host, history, progress, sync_lock }
     }
 
     pub(crate) fn attach_history(&self, history: Arc<History>) {
@@ -69,6 +68,10 @@ impl ChainView {
             .send_if_modified(|progress| std::mem::replace(&mut progress.is_ready, is_ready) != is_ready)
     }
 
+    pub(crate) fn set_ready_deadline(&self, deadline: SystemTime) {
+        self.progress.send_modify(|progress| progress.ready_deadline = Some(deadline));
+    }
+
     /// Returns once `min_height` is final, or after `timeout`.
     pub(crate) async fn wait_for_height(&self, min_height: Option<u64>, timeout: Duration) {
         let has_min_height = |progress: &Progress| progress.final_height >= min_height;
@@ -94,7 +97,9 @@ impl ChainView {
     }
 
     pub(crate) fn get_progress(&self) -> Progress {
-        *self.progress.borrow()
+        let mut progress = *self.progress.borrow();
+        progress.is_ready &= progress.ready_deadline.is_none_or(|deadline| SystemTime::now() <= deadline);
+        progress
     }
 
     /// Returns the longest run of up to `limit` heights from `from` that may be served, after making

@@ -4,8 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hyper::Request;
 use hyper::body::Incoming;
@@ -78,10 +77,13 @@ async fn serve_connection(state: Arc<State>, socket: TcpStream, permit: Connecti
     Ok(())
 }
 
-/// Tells the broadcast threads, which cannot ask the host, whether it is ready.
+/// Tells the broadcast threads, which cannot ask the host, while it is unready.
 async fn poll_readiness(state: Arc<State>) {
     loop {
-        state.chain.is_host_unready.store(state.host.check_readiness().await.is_err(), Ordering::Relaxed);
+        let check_time = Instant::now();
+        if state.host.check_readiness().await.is_err() {
+            state.broadcaster.report_unready(check_time);
+        }
         tokio::time::sleep(READINESS_POLL_INTERVAL).await;
     }
 }

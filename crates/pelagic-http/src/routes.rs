@@ -295,7 +295,7 @@ fn build_preflight_response() -> ApiResponse {
         (ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, HEAD, OPTIONS")),
         (
             ACCESS_CONTROL_ALLOW_HEADERS,
-            HeaderValue::from_static("Accept, Authorization, Cache-Control, Last-Event-ID"),
+            HeaderValue::from_static("Accept, Authorization, Cache-Control, Last-Event-ID, Prefer"),
         ),
         (ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400")),
     ]);

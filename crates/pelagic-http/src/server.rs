@@ -94,6 +94,11 @@ impl Server {
         }
     }
 
+    /// Makes the server unready after `deadline`, unless the host has set a later one by then.
+    pub fn set_ready_deadline(&self, deadline: std::time::SystemTime) {
+        self.state.chain.set_ready_deadline(deadline);
+    }
+
     fn spawn_runtime_thread(&mut self, name: &str) -> io::Result<Handle> {
         let runtime = Builder::new_current_thread().enable_all().thread_name("http-sync").build()?;
         let handle = runtime.handle().clone();

@@ -231,7 +231,7 @@ fn handles_other_methods() {
     send("PUT", "/v1/rosters/1").assert_error(405, "method_not_allowed");
     let preflight = send("OPTIONS", "/v1/certificates/stream");
     assert_eq!((preflight.status, preflight.get_header("access-control-allow-origin")), (204, "*"));
-    assert!(preflight.get_header("access-control-allow-headers").contains("Last-Event-ID"));
+    assert!(preflight.get_header("access-control-allow-headers").contains("Last-Event-ID, Prefer"));
     for path in ["/v1/certificates/1", "/v1/certificates/stream"] {
         let response = send("HEAD", path);
         assert_eq!((response.status, response.body.len()), (200, 0));

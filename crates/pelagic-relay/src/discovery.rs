@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::address_scope::{Scope, resolve_committee_scope};
 use crate::disk::access_disk;
 use crate::epochs::{find_committee_root, validate_document};
 use crate::freshness::UpstreamId;
@@ -52,6 +53,9 @@ pub(crate) struct Discovery {
 struct Candidates {
     epoch: u64,
     urls: BTreeSet<String>,
+    /// That of the committee. Releases up to 0.4.0 stored none.
+    #[serde(default)]
+    scope: Scope,
 }
 
 /// An upstream's last answer that was verified. The same one needs no further download of the epoch's document.
@@ -63,6 +67,7 @@ struct Listing {
 
 #[derive(Deserialize)]
 struct Member {
+    address: String,
     transport_key: Hex<32>,
     vote_key: Hex<96>,
 }
@@ -161,7 +166,7 @@ impl Discovery {
         };
         let endpoint = fastrand::choice(Vec::from_iter(endpoints.filter(is_unused)))?;
         *self.last_addition_time.lock() = now;
-        Some(store.upstreams.add_upstream(endpoint, true))
+        Some(store.upstreams.add_upstream(endpoint.restrict_addresses(candidates.scope.get_filter()), true))
     }
 
     /// Learns the client URLs that `upstream` knows, in each epoch and at intervals.
@@ -182,24 +187,25 @@ impl Discovery {
                 let urls =
                     timeout(REFRESH_TIMEOUT, fetch_verified_urls(store, upstream, epoch, &mut last_listing))
                         .await;
-                let urls = urls.ok().flatten().unwrap_or_default();
+                let (urls, scope) = urls.ok().flatten().unwrap_or_default();
                 let interval =
                     if urls.len() < MIN_COMPLETE_COUNT { REFRESH_INTERVALS.1 } else { REFRESH_INTERVALS.0 };
                 next_refresh = Some((epoch, Instant::now() + interval));
-                self.record_candidates(epoch, urls).await;
+                self.record_candidates(epoch, urls, scope).await;
             }
             sleep(UPDATE_INTERVAL).await;
         }
     }
 
     /// An upstream can only add to the candidates of an epoch, so a dishonest one hides none of another's.
-    async fn record_candidates(&self, epoch: u64, urls: Vec<String>) {
+    async fn record_candidates(&self, epoch: u64, urls: Vec<String>, scope: Option<Scope>) {
         let contents = {
             let mut candidates = self.candidates.lock();
             if urls.is_empty() || epoch < candidates.epoch {
                 return;
             }
             candidates.add_urls(epoch, urls);
+            candidates.scope = scope.unwrap_or(candidates.scope);
             serde_json::to_vec(&*candidates).expect("strings and integers serialize")
         };
         // Two writers would share a temporary file.
@@ -215,13 +221,14 @@ impl Discovery {
     }
 }
 
-/// Returns a sample of the URLs of `upstream` that members of the certified committee of `epoch` have signed.
+/// Returns a sample of the URLs of `upstream` that members of the certified committee of `epoch` have signed,
+/// and that committee's scope.
 async fn fetch_verified_urls(
     store: &Store,
     upstream: &Upstream,
     epoch: u64,
     last_listing: &mut Option<Listing>,
-) -> Option<Vec<String>> {
+) -> Option<(Vec<String>, Option<Scope>)> {
     let document = upstream.endpoint.fetch_json(CLIENT_URLS_PATH, REFRESH_TIMEOUT).await.ok()?;
     let mut urls =
         ClientUrls::deserialize(document).ok().filter(|urls| !urls.client_urls.is_empty())?.client_urls;
@@ -246,11 +253,13 @@ async fn fetch_verified_urls(
         let is_valid = |(vote_key, url): &(Hex<96>, SignedClientUrl)| {
             is_valid_client_url(&url.url) && url.verify_signature(anchor.get_chain_id(), &vote_key.0)
         };
-        Some(signed.take(SAMPLE_SIZE).filter(is_valid).map(|(_, url)| url.url).collect())
+        let urls = signed.take(SAMPLE_SIZE).filter(is_valid).map(|(_, url)| url.url).collect();
+        Some((urls, members.into_iter().map(|member| member.address).collect()))
     };
-    let verified = spawn_blocking(verify_urls).await.ok()??;
-    *last_listing = Some(listing);
-    Some(verified)
+    let (urls, peer_addresses) = spawn_blocking(verify_urls).await.ok()??;
+    let scope = resolve_committee_scope(peer_addresses).await;
+    *last_listing = scope.map(|_| listing);
+    Some((urls, scope))
 }
 
 #[cfg(test)]

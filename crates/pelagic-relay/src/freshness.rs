@@ -29,8 +29,9 @@ pub(crate) type UpstreamId = usize;
 
 pub(crate) struct Freshness {
     anchor: TrustAnchor,
-    /// Drawn after the start. It is `None` once the relay holds every height that was final before.
+    /// Drawn after the start or a suspension. It is `None` once the relay holds every height that was final before.
     nonce: Option<Nonce>,
+    nonce_time: Instant,
     /// The highest height that this directory has ever synced.
     synced_height: Option<u64>,
     /// The nonces of downstream relays.
@@ -74,6 +75,7 @@ impl Freshness {
         Self {
             anchor,
             nonce: Some(nonce),
+            nonce_time: now,
             synced_height,
             challenges: ChallengeQueue::new(QUEUE_LIMITS),
             started_at: now,
@@ -82,6 +84,11 @@ impl Freshness {
             recent_advances: VecDeque::new(),
             upstreams: BTreeMap::new(),
         }
+    }
+
+    /// Requires a proof for `nonce`, as at the start.
+    pub(crate) fn replace_nonce(&mut self, nonce: Nonce, now: Instant) {
+        (self.nonce, self.nonce_time) = (Some(nonce), now);
     }
 
     /// Records that `height` is durable.
@@ -110,7 +117,7 @@ impl Freshness {
     /// Returns whether a proof is expected so soon that the upstreams should be polled faster.
     pub(crate) fn is_poll_urgent(&mut self, now: Instant) -> bool {
         self.challenges.poll_request(now);
-        let newest_time = self.challenges.find_newest_open_time().max(self.nonce.map(|_| self.started_at));
+        let newest_time = self.challenges.find_newest_open_time().max(self.nonce.map(|_| self.nonce_time));
         newest_time.is_some_and(|time| now < time + URGENCY_DURATION)
     }
 
@@ -160,7 +167,7 @@ impl Freshness {
         }
     }
 
-    /// Returns whether the relay holds every height that an earlier process can have served (U2). That stays true.
+    /// Returns whether the relay holds every height that an earlier process can have served (U2).
     pub(crate) fn has_caught_up(&self) -> bool {
         self.nonce.is_none() && self.final_height >= self.synced_height
     }

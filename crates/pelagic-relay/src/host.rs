@@ -52,7 +52,7 @@ impl Snapshot {
         self.upstreams.iter().filter(|(upstream, _)| upstream.is_connected()).count()
     }
 
-    fn find_forwarded_status(&self) -> Option<Arc<UpstreamStatus>> {
+    fn find_forwarded_status(&self) -> Option<UpstreamStatus> {
         let statuses = self.iterate_live_upstreams().filter_map(|upstream| upstream.status.lock().clone());
         select_status(statuses, self.final_height_age)
     }
@@ -104,7 +104,7 @@ impl Host for RelayHost {
     async fn get_status(&self) -> Value {
         let snapshot = self.capture_snapshot();
         let (anchor, epoch) = (self.history.get_anchor(), self.compute_next_epoch());
-        let upstream = Arc::unwrap_or_clone(snapshot.find_forwarded_status().unwrap_or_default());
+        let upstream = snapshot.find_forwarded_status().unwrap_or_default();
         let problems: Vec<_> =
             find_own_problem(&snapshot).into_iter().chain(upstream.forwarded_problems).collect();
         let mut status = json!({

@@ -1,7 +1,6 @@
 //! Assembles a relay and runs its tasks.
 
 use std::convert::Infallible;
-use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,7 +14,6 @@ use pelagic_certificate::TrustAnchor;
 use pelagic_client::ClientError;
 use pelagic_history::{History, HistoryError};
 use pelagic_http::{Server, bind_listener};
-use pelagic_progress::Hex;
 use tokio::time::MissedTickBehavior;
 
 use crate::backfill::backfill_history;
@@ -28,6 +26,7 @@ use crate::pages::{PageClaims, PageSource};
 use crate::retention::{Archive, DemandQueue, Retention};
 use crate::segments::SegmentCopy;
 use crate::store::Store;
+use crate::suspension::{draw_nonce, renew_readiness};
 use crate::upstream::{Upstream, Upstreams};
 use crate::{RelayError, RelayOptions};
 
@@ -58,8 +57,7 @@ impl Relay {
         let listener = bind_listener(address).map_err(|cause| RelayError::Listen { address, cause })?;
         let (final_height, synced_height) =
             (history.get_highest_height(), history.get_highest_synced_height());
-        let mut nonce = Hex([0; 32]);
-        getrandom::fill(&mut nonce.0).map_err(|error| RelayError::Start(io::Error::other(error)))?;
+        let nonce = draw_nonce().map_err(RelayError::Start)?;
         let freshness = Freshness::new(anchor.clone(), nonce, final_height, synced_height, Instant::now());
         let (freshness, upstreams) =
             (Arc::new(Mutex::new(freshness)), Arc::new(Upstreams::new(anchor, &options.upstreams)));
@@ -97,9 +95,11 @@ impl Relay {
             store.upstreams.list_upstreams().into_iter().map(run_upstream).collect();
         let (mut maintenance, mut ticks) =
             (pin!(maintain_history(store, demands)), tokio::time::interval(UPDATE_INTERVAL));
+        let mut renewal = pin!(renew_readiness(store));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
+                Err(error) = &mut renewal => return Err(RelayError::Start(error)),
                 Some(result) = tasks.next() => result?,
                 Err(error) = &mut maintenance => return Err(error.into()),
                 _ = ticks.tick(), if self.discovery.is_some() => {

@@ -37,6 +37,36 @@ pub(crate) const DISK_STALLED: &str = "disk_stalled";
 const FORWARDED_PROBLEMS: [&str; 6] =
     ["no_blocks", "no_quorum", "stalled", "slow_finality", "roster_mismatch", "chain_diverged"];
 
+/// The types that the status page relies on. A status with others is not forwarded, so another upstream's is.
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "it only checks the types")]
+struct ForwardedTypes {
+    genesis_time_ms: Option<u64>,
+    round_interval_ms: Option<u64>,
+    max_block_interval_ms: Option<u64>,
+    committee_size: Option<u16>,
+    ceremony: Option<CeremonyTypes>,
+    recent_ceremonies: Option<Vec<CeremonyTypes>>,
+    share_holder_margin: Option<i64>,
+    carried_over: Option<bool>,
+    sealed_epoch: Option<u64>,
+    collector_index: Option<u16>,
+    collector_indices: Option<Vec<u16>>,
+}
+
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "it only checks the types")]
+struct CeremonyTypes {
+    kind: Option<String>,
+    phase: Option<String>,
+    epoch: Option<u64>,
+    duration_ms: Option<u64>,
+    receiver_count: Option<u16>,
+    dealers: Vec<u16>,
+    disqualifications: Vec<Map<String, Value>>,
+    transcript_root: Option<String>,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Problem {
     pub(crate) code: String,
@@ -51,15 +81,17 @@ pub(crate) struct UpstreamStatus {
 }
 
 impl UpstreamStatus {
-    /// Returns the longest normal pause between blocks, which the upstream cannot raise above [`MAX_BLOCK_INTERVAL`].
+    /// Returns the longest normal pause between blocks.
     pub(crate) fn get_max_block_interval(&self) -> Duration {
         let milliseconds = self.forwarded_fields.get("max_block_interval_ms").and_then(Value::as_u64);
-        MAX_BLOCK_INTERVAL.min(Duration::from_millis(milliseconds.unwrap_or(0)))
+        Duration::from_millis(milliseconds.unwrap_or(0))
     }
 
     pub(crate) fn new(document: &Value) -> Self {
         let is_retired = document["state"] == "retired";
-        if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
+        if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2
+            || ForwardedTypes::deserialize(document).is_err()
+        {
             return Self { is_retired, ..Self::default() };
         }
         let mut problems = Vec::<Problem>::deserialize(&document["problems"]).unwrap_or_default();
@@ -73,16 +105,79 @@ impl UpstreamStatus {
     }
 }
 
-/// Returns the first of the live upstreams' `statuses` that has something to forward. A validator also reports the
-/// problems of its own chain node, so one with problems is preferred only if `final_height_age` shows a stall.
+/// Returns what to forward of the live upstreams' `statuses`.
+///
+/// The schedule decides whether the status page shows a stall, so no single upstream may stretch or shift it. The rest
+/// is that of the first status. A validator also reports the faults of its own chain node, so one with problems is
+/// preferred only if `final_height_age` shows a stall.
 pub(crate) fn select_status(
     statuses: impl Iterator<Item = Arc<UpstreamStatus>>,
     final_height_age: Duration,
-) -> Option<Arc<UpstreamStatus>> {
-    statuses
-        .filter(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty())
-        .min_by_key(|status| {
-            let is_stalled = final_height_age > LIVENESS_TIMEOUT + status.get_max_block_interval();
-            status.forwarded_problems.is_empty() == is_stalled
-        })
+) -> Option<UpstreamStatus> {
+    let statuses = Vec::from_iter(
+        statuses
+            .filter(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty()),
+    );
+    let get_number = |status: &UpstreamStatus, field: &str| status.forwarded_fields.get(field)?.as_u64();
+    let find_lower_median = |field| {
+        let mut values = Vec::from_iter(statuses.iter().filter_map(|status| get_number(status, field)));
+        values.sort_unstable();
+        values.get(values.len().saturating_sub(1) / 2).copied()
+    };
+    let round_interval_ms = find_lower_median("round_interval_ms");
+    let max_block_interval_ms = find_lower_median("max_block_interval_ms")
+        .map(|value| value.min(MAX_BLOCK_INTERVAL.as_millis() as u64));
+    let schedules = Vec::from_iter(statuses.iter().filter_map(|status| {
+        Some((get_number(status, "genesis_time_ms")?, get_number(status, "round_interval_ms")))
+    }));
+    let genesis_time_ms = schedules.iter().map(|(time_ms, _)| *time_ms).find(|time_ms| {
+        2 * schedules.iter().filter(|other| **other == (*time_ms, round_interval_ms)).count()
+            > schedules.len()
+    });
+    let is_stalled =
+        final_height_age > LIVENESS_TIMEOUT + Duration::from_millis(max_block_interval_ms.unwrap_or(0));
+    let mut status = UpstreamStatus::clone(
+        statuses.iter().min_by_key(|status| status.forwarded_problems.is_empty() == is_stalled)?,
+    );
+    for (field, value) in [
+        ("genesis_time_ms", genesis_time_ms),
+        ("round_interval_ms", round_interval_ms),
+        ("max_block_interval_ms", max_block_interval_ms),
+    ] {
+        status.forwarded_fields.remove(field);
+        status.forwarded_fields.extend(value.map(|value| (field.to_owned(), value.into())));
+    }
+    Some(status)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn one_upstream_can_neither_stretch_nor_shift_the_schedule_nor_forward_other_types() {
+        let honest = json!({"genesis_time_ms": 7000, "round_interval_ms": 500, "max_block_interval_ms": 500});
+        for (field, value, hides_genesis) in [
+            ("ceremony", json!({}), false),
+            ("recent_ceremonies", json!([null]), false),
+            ("collector_indices", json!(3), false),
+            ("max_block_interval_ms", json!(1u64 << 40), false),
+            ("round_interval_ms", json!(1u64 << 40), true),
+            ("genesis_time_ms", json!(0), true),
+        ] {
+            for honest_count in [1, 2] {
+                let (mut lie, mut expected) = (honest.clone(), honest.clone());
+                lie[field] = value.clone();
+                let documents = std::iter::once(&lie).chain(std::iter::repeat_n(&honest, honest_count));
+                let statuses = documents.map(|document| Arc::new(UpstreamStatus::new(document)));
+                if hides_genesis && honest_count == 1 {
+                    expected.as_object_mut().unwrap().remove("genesis_time_ms");
+                }
+                let actual = select_status(statuses, Duration::ZERO).unwrap().forwarded_fields;
+                assert_eq!(Value::from(actual), expected, "{field} beside {honest_count} honest upstreams");
+            }
+        }
+    }
 }

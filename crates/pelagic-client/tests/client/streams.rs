@@ -127,12 +127,14 @@ async fn leaves_a_leader_that_forges() {
 
 #[tokio::test]
 async fn uses_server_sent_events_if_a_proxy_refuses_the_upgrade() {
-    let request_count = AtomicUsize::new(0);
-    let proxy = MockServer::start(move |_| match request_count.fetch_add(1, Ordering::Relaxed) % 2 {
-        0 => MockResponse::from_status(403, b"upgrades are forbidden"),
-        _ => MockResponse::from_events(&sign_heights(&[1, 2])),
-    });
-    assert_next_heights(&mut create_client(&[&proxy.url]).watch(Some(1)), 1..=2).await;
+    for status in [403, 404, 502] {
+        let request_count = AtomicUsize::new(0);
+        let proxy = MockServer::start(move |_| match request_count.fetch_add(1, Ordering::Relaxed) % 2 {
+            0 => MockResponse::from_status(status, b"upgrades are forbidden"),
+            _ => MockResponse::from_events(&sign_heights(&[1, 2])),
+        });
+        assert_next_heights(&mut create_client(&[&proxy.url]).watch(Some(1)), 1..=2).await;
+    }
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use mio::{Poll, Waker};
 use parking_lot::Mutex;
@@ -53,6 +54,8 @@ pub(super) enum Message {
         read_id: u64,
         result: Result<StoredFrames, Closure>,
     },
+    /// The host was unready in a check that began at this time.
+    Unready(Instant),
     Stop,
 }
 
@@ -99,6 +102,11 @@ impl Broadcaster {
             .iter()
             .filter(|mailbox| mailbox.get_subscriber_count() > 0)
             .for_each(|mailbox| mailbox.wake_thread());
+    }
+
+    /// Ends the streams that require a ready host since `check_time` or earlier.
+    pub(crate) fn report_unready(&self, check_time: Instant) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.send_message(Message::Unready(check_time)));
     }
 
     /// Disconnects every subscriber and joins the threads.

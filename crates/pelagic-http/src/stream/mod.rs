@@ -42,7 +42,7 @@ pub(crate) struct StreamRequest {
     framing: Framing,
     response_head: Vec<u8>,
     subscription: Subscription,
-    /// From this time on, the stream ends instead of carrying the heartbeat of an unready host.
+    /// From this time on, the stream ends if the host is unready.
     pub(crate) readiness_deadline: Option<Instant>,
 }
 

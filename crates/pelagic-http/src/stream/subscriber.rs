@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pelagic_rate_limit::{Rate, RateLimiter};
@@ -49,6 +48,8 @@ pub(super) enum Input {
     Start(Vec<u8>),
     /// The head or the time has advanced.
     Progress,
+    /// The host is unready, which the subscriber does not accept.
+    Unready,
     Socket {
         is_readable: bool,
     },
@@ -140,6 +141,11 @@ impl Subscriber {
         self.phase == Phase::Live
     }
 
+    /// Returns whether the stream ends if the host is unready at `time`. One that is catching up continues.
+    pub(super) fn requires_readiness(&self, time: Instant) -> bool {
+        self.is_live() && self.readiness_deadline.is_some_and(|deadline| deadline <= time)
+    }
+
     fn is_gapless(&self) -> bool {
         matches!(self.subscription.selection, Selection::Gapless { .. })
     }
@@ -179,6 +185,7 @@ impl Subscriber {
                 self.begin_subscription(feed, self.subscription);
             }
             Input::Progress => {}
+            Input::Unready => return Err(Closure::new(Closure::GOING_AWAY, "unready").into()),
             Input::Socket { is_readable } => {
                 if self.connection.flush_unsent()? && self.phase == Phase::Blocked {
                     self.phase = Phase::Live;
@@ -277,11 +284,6 @@ impl Subscriber {
         {
             if self.connection.is_input_closed() {
                 return Err(End::Closed);
-            }
-            if feed.context.chain.is_host_unready.load(Ordering::Relaxed)
-                && self.readiness_deadline.is_some_and(|deadline| deadline <= Instant::now())
-            {
-                return Err(Closure::new(Closure::GOING_AWAY, "unready").into());
             }
             self.framing.write_notice(Notice::Heartbeat, feed.head.final_height, &mut feed.output);
         }

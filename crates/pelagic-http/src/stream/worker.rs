@@ -126,6 +126,15 @@ impl Worker {
                             self.serve_subscriber(feed, index, Input::Frames(result));
                         }
                     }
+                    Message::Unready(check_time) => {
+                        let expired = self
+                            .entries
+                            .iter()
+                            .filter(|(_, entry)| entry.subscriber.requires_readiness(check_time));
+                        for index in Vec::from_iter(expired.map(|(index, _)| index)) {
+                            self.serve_subscriber(feed, index, Input::Unready);
+                        }
+                    }
                     Message::Stop => return,
                 }
             }

@@ -21,17 +21,33 @@ fn sign_url(chain_id: &str, url: &str, member: u8, signer: u8) -> SignedClientUr
 
 /// Returns the document of epoch 0 with the members `indices`, and its root.
 fn build_epoch(indices: std::ops::Range<u8>) -> (Value, [u8; 32]) {
+    build_epoch_at(indices, "127.0.0.1:1")
+}
+
+/// Each member has the peer address `address`, to which a relay never connects.
+fn build_epoch_at(indices: std::ops::Range<u8>, address: &str) -> (Value, [u8; 32]) {
     let (members, encodings): (Vec<_>, Vec<_>) = indices
         .map(|index| {
             let vote_key = PublicKey::from_secret(&create_vote_key(index)).to_bytes();
             let member = json!({
-                "address": "a:1",
+                "address": address,
                 "vote_key": encode_hex(&vote_key),
                 "proof_of_possession": encode_hex(&[0; 48]),
                 "transport_key": encode_hex(&[index; 32]),
                 "authentication_key": encode_hex(&[0; 48]),
             });
-            (member, [&b"\x03\0\0\0a:1"[..], &vote_key, &[0; 48], &[index; 32], &[0; 48]].concat())
+            (
+                member,
+                [
+                    &(address.len() as u32).to_le_bytes()[..],
+                    address.as_bytes(),
+                    &vote_key,
+                    &[0; 48],
+                    &[index; 32],
+                    &[0; 48],
+                ]
+                .concat(),
+            )
         })
         .unzip();
     let root = compute_committee_root(encodings);
@@ -52,7 +68,7 @@ fn start_changing_upstream(
     list_urls: impl Fn() -> Vec<SignedClientUrl> + Send + Sync + 'static,
 ) -> MockServer {
     let mut chain = CHAIN.clone();
-    chain.committee_root = build_epoch(0..6).1;
+    chain.committee_root = build_epoch_at(0..6, epoch["members"][0]["address"].as_str().unwrap()).1;
     MockServer::start(move |target| match target {
         CLIENT_URLS_PATH => {
             MockResponse::from_body(json!(ClientUrls { client_urls: list_urls() }).to_string())
@@ -137,4 +153,21 @@ fn keeps_a_discovered_upstream_whose_page_outlasts_its_trial() {
     let relay =
         RunningRelay::start_with(&RelayOptions { discover_validators: NonZeroUsize::new(1), ..options });
     wait_until(|| relay.fetch_latest_height() == 100);
+}
+
+#[test]
+fn member_of_a_remote_committee_cannot_name_a_service_of_the_relays_host() {
+    let (service, request_count) = start_counting_server();
+    for peer_address in ["192.0.2.1:1", "10.0.0.1:1"] {
+        let urls = [(service.url.clone(), 0), (service.url.replace("127.0.0.1", "localhost"), 1)]
+            .map(|(url, index)| sign_url(CHAIN.anchor.get_chain_id(), &url, index, index));
+        let listing = start_upstream(build_epoch_at(0..6, peer_address).0, urls.to_vec());
+        let directory = TempDir::new().unwrap();
+        let options = build_options(directory.path(), &[&listing.url]);
+        let relay =
+            RunningRelay::start_with(&RelayOptions { discover_validators: NonZeroUsize::new(3), ..options });
+        wait_until(|| directory.path().join("validators-v1.json").exists());
+        wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 12);
+        assert_eq!(request_count.load(Ordering::Relaxed), 0);
+    }
 }

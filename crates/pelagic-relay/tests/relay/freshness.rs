@@ -87,3 +87,33 @@ fn progress_request_names_an_invalid_nonce() {
     let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
     relay.fetch_path(&format!("{PROGRESS_PATH}?nonce=xy")).assert_error(400, "invalid_parameter");
 }
+
+#[test]
+fn unready_relay_ends_a_newest_only_stream_before_its_next_heartbeat() {
+    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    let url = format!("{}/v1/certificates/stream?min_interval_ms=3600000&heartbeat_ms=60000", relay.url);
+    let mut stream = EventReader::open(url, &[("Pelagic-Require-Ready", "1")]);
+    stream.assert_heights([3]);
+    let start = Instant::now();
+    drop(origin);
+    assert_eq!(stream.read_height(), None);
+    assert!(start.elapsed() < Duration::from_secs(50));
+}
+
+/// A relay that resumes from a snapshot of its memory finds only that the clock has advanced.
+#[test]
+fn suspended_relay_withholds_the_latest_height_until_a_new_proof() {
+    let ((trailing, validator), directory) = (start_validator(3), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&trailing.url]);
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
+    // It blocks the runtime's only worker, but not the server's threads.
+    relay._runtime.spawn(async move { resume_receiver.recv() });
+    wait_until(|| relay.fetch_path("/v1/certificates/latest").status == 503);
+    set_progress(&validator, |progress| progress.proofs.clear());
+    drop(resume_sender);
+    assert_latest_is_withheld(&[&relay]);
+    trailing.publish_certificates(&CHAIN.sign_range(4..=6));
+    set_progress(&validator, |_| {});
+    wait_until(|| relay.fetch_latest_height() == 6);
+}

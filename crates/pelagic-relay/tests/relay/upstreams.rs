@@ -174,7 +174,7 @@ fn fetches_a_claimed_height_while_the_stream_stays_on_a_stale_server() {
 #[test]
 fn stays_ready_through_a_stall_and_forwards_its_cause() {
     let problem = json!({"code": "no_quorum", "message": "2 of 4 members are reachable"});
-    let ceremonies = json!([{"epoch": 0, "duration_ms": 900}]);
+    let ceremonies = json!([{"epoch": 0, "duration_ms": 900, "dealers": [0], "disqualifications": []}]);
     let (stalled, _) = start_validator_with_status(json!({
         "state": "active",
         "problems": [{"code": "no_share", "message": "this member has no share"}, problem],

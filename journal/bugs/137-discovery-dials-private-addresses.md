@@ -1,0 +1,17 @@
+# 137: a member could make relays dial any private address
+
+**Found** in the journal of 0.4.0. Discovery used any `client_url` that a member had signed, so a dishonest one could direct a relay's requests to its loopback, its private network or a link-local service.
+
+**Fix.** The connector checks every resolved address at each connection, so a name that changes its address gains nothing. What it allows follows from the certified committee:
+
+| option | verdict |
+| --- | --- |
+| Only public addresses, and an option for others | breaks every devnet and private network |
+| Private ones if a configured upstream is private | unsafe in the usual deployment, a relay beside its operator's validator |
+| Private ones if most listed URLs are | an upstream can list only dishonest members |
+| Private or loopback ones if over two thirds of the committee's peer addresses are | chosen: a dishonest third can neither cause nor prevent it |
+
+**Cost.** Up to 32 lookups per changed list. A relay that cannot resolve the peer addresses of a private committee must list its validators with `--upstream`.
+In a committee that is private, a member can still name any private address. `validators-v1.json` gains an optional field; without it, only public candidates are used until an upstream has answered.
+
+**Tests.** `member_of_a_remote_committee_cannot_name_a_service_of_the_relays_host`, and those of `address_scope.rs`.
