@@ -133,7 +133,11 @@ test("retries a failed message once its recipient accepts, also after a restart"
   const [proof] = await finalizeMessages();
   const earlier = startRelayer(context);
   await earlier.waitForOutput(/(cannot retry a failed message)/);
-  await waitForDelivery([proof]);
+  // The failure is then older than the newest page of statuses.
+  const args = [bridge.outbox.address, bridge.recipient, 70, 0];
+  for (const _ of listIntegers(0, 2))
+    await bridge.callSource(bridge.sourceEndpoint, "sendMessages", args, 9_000_000n);
+  await waitForDelivery([proof, ...(await finalizeMessages())]);
   await earlier.stopProcess();
   assert.equal(await getStatus(proof), FAILED);
   await waitForReceipt(

@@ -49,16 +49,19 @@ function getKind({ method, params = [] }: RpcRequest): string {
  */
 async function falsifyEachKind(
   providers: readonly Provider[],
+  kindCount: number,
   completeWork: () => Promise<unknown>,
   countTransactions: () => Promise<number>,
 ): Promise<void> {
   await completeWork();
   for (const provider of providers) provider.requests.length = 0;
-  await completeWork();
-  const targets = providers.flatMap((provider) =>
-    Array.from(new Set(provider.requests.map(getKind)), (kind) => ({ provider, kind })),
-  );
-  assert.ok(targets.length >= 10);
+  const targets = await waitUntil(`${kindCount} kinds of request`, async () => {
+    await completeWork();
+    const kinds = providers.flatMap((provider) =>
+      Array.from(new Set(provider.requests.map(getKind)), (kind) => ({ provider, kind })),
+    );
+    return kinds.length >= kindCount ? kinds : undefined;
+  });
   for (const { provider, kind } of targets) {
     for (const [index, change] of CHANGES.entries()) {
       const seed = Number(BigInt(keccak256(Buffer.from(`${FIRST_SEED} ${kind}`))) % 8n);
@@ -95,7 +98,7 @@ test("records each height after any one false reply", async (context) => {
     finalizeHeight();
     return waitForHeight(++height);
   };
-  await falsifyEachKind([provider], recordHeight, () => client.getTransactionCount(RELAYER));
+  await falsifyEachKind([provider], 11, recordHeight, () => client.getTransactionCount(RELAYER));
   await relayer.waitUntilReady();
 });
 
@@ -110,7 +113,7 @@ test("delivers each message after any one false reply of either server", async (
     await bridge.sendMessage(PAYLOADS.accept);
     await bridge.waitForDelivery(await bridge.finalizeMessages());
   };
-  await falsifyEachKind([sourceProxy, bridge.destinationProxy], deliverMessage, () =>
+  await falsifyEachKind([sourceProxy, bridge.destinationProxy], 17, deliverMessage, () =>
     client.getTransactionCount(RELAYER),
   );
   await relayer.waitUntilReady();

@@ -48,3 +48,5 @@ Not compared: how each node orders concurrent updates, its gas cap for calls, an
 ## Wrong guess
 
 Evicting a header only after a null for its parent would save one request per failure. But nodes answer an unknown hash with errors too.
+
+The relayer's values are in [relayer-replies.md](relayer-replies.md).

@@ -14,7 +14,7 @@ import type { Pairing } from "./destination.ts";
 import { encodeRetry, type Message } from "./message.ts";
 import { type DeliveryPolicy, describeExclusion } from "./policy.ts";
 
-/** The statuses of one request. More than 190 would exceed the size of code (EIP-170, EIP-3860). */
+/** The statuses of one request. The result of more than 153 would exceed the size of code (EIP-170). */
 const PAGE_SIZE = 128;
 const MAX_ESTIMATE_DELAY_MS = 3_600_000;
 
