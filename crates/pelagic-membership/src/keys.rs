@@ -17,6 +17,8 @@ pub struct FloorFacts {
     pub has_final_height: bool,
     /// The ceremony of the newest sharing under which a height is final, once that is loaded.
     pub final_ceremony: Option<CeremonyId>,
+    /// The newest control log.
+    pub head_log: ControlLogId,
 }
 
 /// What a validator knows when it decides whether its data may be deleted.
@@ -49,16 +51,19 @@ pub fn select_fallback_key(member: &PublicIdentity) -> ReceiverKey {
 /// A share, or an initial key of an earlier version, implies a floor until one is stored. Its holder has not deleted its
 /// data since it could first use that secret.
 pub fn find_floor(secrets: impl Iterator<Item = SecretName> + Clone) -> Option<CeremonyId> {
-    let find_implied = |name| match name {
-        SecretName::Share { ceremony, .. } => Some(ceremony),
-        // The log that seals an epoch has its number.
-        SecretName::InitialKey { validity, .. } => Some(CeremonyId {
-            log: ControlLogId(validity.map_or(0, |validity| validity.first_epoch)),
-            index: 0,
-        }),
-        _ => None,
-    };
-    find_stored_floor(secrets.clone()).or_else(|| secrets.filter_map(find_implied).min())
+    find_stored_floor(secrets.clone()).or_else(|| find_implied_floor(secrets))
+}
+
+/// M4: returns the stored floor if it belongs to a log that the chain has not reached. Version 0.4.0 took such floors from
+/// the first epoch of an initial key. The log may also be outdated, so this needs what would justify a floor without it.
+pub fn find_future_floor(
+    secrets: impl Iterator<Item = SecretName> + Clone,
+    facts: FloorFacts,
+) -> Option<CeremonyId> {
+    let is_replaceable = facts.final_ceremony.is_some()
+        && find_implied_floor(secrets.clone())
+            .map_or(facts.is_caught_up, |floor| floor.log <= facts.head_log);
+    find_stored_floor(secrets).filter(|floor| is_replaceable && floor.log > facts.head_log)
 }
 
 /// M4: returns the floor that a disk with the `secrets` must store, before it erases any of them.
@@ -66,6 +71,8 @@ pub fn select_next_floor(
     secrets: impl Iterator<Item = SecretName> + Clone,
     facts: FloorFacts,
 ) -> Option<CeremonyId> {
+    let future_floor = find_future_floor(secrets.clone(), facts).map(SecretName::Floor);
+    let secrets = secrets.filter(move |name| Some(*name) != future_floor);
     let floor = find_floor(secrets.clone());
     let target = facts.final_ceremony.or((!facts.has_final_height).then(CeremonyId::default))?;
     let next_floor = floor.or(facts.is_caught_up.then_some(target))?.max(target);
@@ -88,6 +95,16 @@ impl DeletionFacts {
             && !self.has_keys
             && self.has_successors
     }
+}
+
+fn find_implied_floor(secrets: impl Iterator<Item = SecretName>) -> Option<CeremonyId> {
+    let find_implied = |name| match name {
+        SecretName::Share { ceremony, .. } => Some(ceremony),
+        // A roster may seat it before the first epoch of its identity.
+        SecretName::InitialKey { .. } => Some(CeremonyId::default()),
+        _ => None,
+    };
+    secrets.filter_map(find_implied).min()
 }
 
 fn find_stored_floor(secrets: impl Iterator<Item = SecretName>) -> Option<CeremonyId> {
@@ -113,12 +130,33 @@ mod tests {
         let cases: [(&[SecretName], _); 5] = [
             (&[SecretName::FreshKey(create_position(3, 0)), SecretName::LaunchKey], None),
             (&[create_share(5), create_share(6)], Some(5)),
-            (&[SecretName::InitialKey { prefix: Bytes([0; 8]), validity }, create_share(5)], Some(4)),
+            (&[SecretName::InitialKey { prefix: Bytes([0; 8]), validity }, create_share(5)], Some(0)),
             (&[SecretName::InitialKey { prefix: Bytes([0; 8]), validity: None }], Some(0)),
             (&[create_share(5), low, high], Some(7)),
         ];
         for (secrets, expected) in cases {
             assert_eq!(find_floor(secrets.iter().copied()).map(|floor| floor.log.0), expected, "{secrets:?}");
+        }
+    }
+
+    #[test]
+    fn future_floor_is_replaced_only_with_an_earlier_share_or_after_the_catch_up() {
+        let floor = SecretName::Floor(create_position(8, 0));
+        // A share, `is_caught_up`, the newest log, and the log of the next floor.
+        let cases = [
+            (Some(1), false, 3, Some(2)),
+            (None, true, 3, Some(2)),
+            (None, false, 3, None),
+            (Some(8), true, 3, None),
+            (Some(1), true, 8, None),
+        ];
+        for (share_log, is_caught_up, head_log, expected) in cases {
+            let (final_ceremony, head_log) = (Some(create_position(2, 0)), ControlLogId(head_log));
+            let facts = FloorFacts { is_caught_up, has_final_height: true, final_ceremony, head_log };
+            let secrets = share_log.map(create_share).into_iter().chain([floor]);
+            let next_floor = select_next_floor(secrets.clone(), facts);
+            assert_eq!(next_floor.map(|floor| floor.log.0), expected, "{share_log:?}, {facts:?}");
+            assert_eq!(find_future_floor(secrets, facts).is_some(), expected.is_some());
         }
     }
 
@@ -141,7 +179,8 @@ mod tests {
         ];
         for (secret, is_caught_up, has_final_height, final_log, expected) in cases {
             let final_ceremony = final_log.map(|log| create_position(log, 0));
-            let facts = FloorFacts { is_caught_up, has_final_height, final_ceremony };
+            let facts =
+                FloorFacts { is_caught_up, has_final_height, final_ceremony, head_log: ControlLogId(5) };
             let next_floor = select_next_floor(secret.into_iter(), facts);
             assert_eq!(next_floor.map(|floor| floor.log.0), expected, "{secret:?}, {facts:?}");
         }

@@ -18,5 +18,6 @@ pub use admission::{
     check_candidate, check_distinct_addresses, check_roster, list_approved_sizes,
 };
 pub use keys::{
-    DeletionFacts, FloorFacts, find_floor, is_listed_launch_key, select_fallback_key, select_next_floor,
+    DeletionFacts, FloorFacts, find_floor, find_future_floor, is_listed_launch_key, select_fallback_key,
+    select_next_floor,
 };

@@ -839,13 +839,18 @@ impl Signer {
 
     /// Returns the floor that must be durable before a secret is erased, by the evidence of `epochs` and `sharings` (M4).
     pub fn select_next_floor(&self, epochs: &Epochs, sharings: &[SharingWithOpen]) -> Option<CeremonyId> {
-        self.keys.select_next_floor(FloorFacts {
+        self.keys.select_next_floor(self.collect_floor_facts(epochs, sharings))
+    }
+
+    fn collect_floor_facts(&self, epochs: &Epochs, sharings: &[SharingWithOpen]) -> FloorFacts {
+        FloorFacts {
+            head_log: epochs.get_head().log,
             is_caught_up: self.caught_up_height.is_some(),
             has_final_height: self
                 .caught_up_height
                 .is_none_or(|height| height.0 >= self.genesis.schedule.first_height),
             final_ceremony: Retention::new(epochs, sharings).get_final_ceremony(),
-        })
+        }
     }
 
     /// Applies S10 with the evidence of `epochs` and `sharings`, and forgets the acknowledged ciphertexts that S9 no
@@ -857,6 +862,9 @@ impl Signer {
     ) -> Option<Erasure> {
         if self.select_next_floor(epochs, sharings).is_some() {
             return None;
+        }
+        if let Some(erasure) = self.keys.take_future_floor(self.collect_floor_facts(epochs, sharings)) {
+            return Some(erasure);
         }
         let retention = Retention::new(epochs, sharings);
         self.acknowledged.retain(|(ceremony, _), _| {

@@ -79,7 +79,14 @@ impl DataDirectory {
         paths
             .chain(list_key_files(identity_path)?)
             .try_for_each(|path| complete_legacy_erasure(&self.disk, &path))?;
-        self.write_format(owner)
+        let precedes_floors =
+            Format::read_from(&self.disk, &self.path)?.is_some_and(|format| format.precedes_floors());
+        self.write_format(owner)?;
+        // M4: no sharing of those releases is encrypted to an authentication key. A share implies its own floor.
+        if precedes_floors && secrets.list_blobs("share-")?.is_empty() {
+            self.secrets.write_floor(Default::default())?;
+        }
+        Ok(())
     }
 
     /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.

@@ -139,6 +139,10 @@ impl ErasureRecord {
         secrets: &[(&str, &[u8])],
         stored_names: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<(), FileError> {
+        let floor_name = self.find_retained_floor().map(|floor| SecretName::Floor(floor).to_string());
+        if secrets.iter().any(|(name, _)| Some(*name) == floor_name.as_deref()) {
+            self.entries.revoke_floor();
+        }
         secrets
             .iter()
             .for_each(|(name, content)| self.entries.add_secret(name, content, stored_names.clone()));

@@ -13,6 +13,8 @@ use crate::files::{Disk, FileError, allow_missing, read_stored_json};
 const FORMAT_VERSION: u32 = 6;
 /// The first version with a checksum and a copy.
 const CHECKSUM_VERSION: u32 = 4;
+/// The first version whose validators have a floor.
+const FLOOR_VERSION: u32 = 5;
 const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 const FORMAT_FILE: &str = "format.json";
 const COPY_FILE: &str = "format-copy.json";
@@ -80,6 +82,10 @@ impl Format {
 
     pub(crate) fn is_outdated(&self) -> bool {
         self.version < FORMAT_VERSION
+    }
+
+    pub(crate) fn precedes_floors(&self) -> bool {
+        self.version < FLOOR_VERSION
     }
 
     /// Fails unless `directory`, which has this format, belongs to `owner`.

@@ -21,6 +21,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use pelagic_types::identifiers::CeremonyId;
 use pelagic_types::secret_name::SecretName;
 use rustix::fs::{Access, access};
 use zeroize::Zeroizing;
@@ -41,8 +42,8 @@ use crate::files::{Disk, FileError, get_parent_directory};
 /// The name under which the erasure record lists a file of [`SecretDirectory::import_file`].
 const IMPORTED_FILE: &str = "imported file";
 
-/// The content of a floor that the erasure record has retained. Any valid scalar would do.
-const RETAINED_FLOOR_CONTENT: [u8; 32] = [1; 32];
+/// The content of each floor of [`SecretDirectory::write_floor`]. Any valid scalar would do.
+const FLOOR_CONTENT: [u8; 32] = [1; 32];
 const VAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Secret = Zeroizing<Vec<u8>>;
@@ -109,11 +110,16 @@ impl SecretDirectory {
             }
         }
         erasures.record_floor(state.copies.keys().map(String::as_str))?;
-        let floor_name = erasures.find_retained_floor().map(|floor| SecretName::Floor(floor).to_string());
-        let missing_name = floor_name.filter(|name| !state.copies.contains_key(name));
+        let missing_floor = erasures
+            .find_retained_floor()
+            .filter(|floor| !state.copies.contains_key(&SecretName::Floor(*floor).to_string()));
         *self.erasures.lock() = Some(erasures);
         drop(state);
-        missing_name.map_or(Ok(()), |name| self.write_secret(&name, &RETAINED_FLOOR_CONTENT))
+        missing_floor.map_or(Ok(()), |floor| self.write_floor(floor))
+    }
+
+    pub(crate) fn write_floor(&self, floor: CeremonyId) -> Result<(), FileError> {
+        self.write_secret(&SecretName::Floor(floor).to_string(), &FLOOR_CONTENT)
     }
 
     /// See [`crate::DataDirectory::import_file`].

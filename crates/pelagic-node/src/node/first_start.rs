@@ -30,9 +30,9 @@ pub(super) fn import_first_start(
     if launch_key.is_none() && !has_anchor {
         return Ok(());
     }
-    local.directory.import_file(&FirstStart::locate_file(&config.identity_file), |is_erasable| {
-        // A file that stays could give a floor to a later data directory. The node then gets one from its peers.
-        let has_floor = is_erasable && (first_start.has_new_keys || launch_key.is_some());
+    local.directory.import_file(&FirstStart::locate_file(&config.identity_file), |_| {
+        // The list of erased secrets keeps a read-only file from giving its floor to a later data directory.
+        let has_floor = first_start.has_new_keys || launch_key.is_some();
         let floor = has_floor.then_some((SecretName::Floor(Default::default()), &first_start.floor));
         let mut secrets = floor.into_iter().chain(launch_key.map(|key| (SecretName::LaunchKey, key)));
         secrets

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::DecryptionKey;
-use pelagic_membership::{FloorFacts, find_floor, is_listed_launch_key, select_next_floor};
+use pelagic_membership::{
+    FloorFacts, find_floor, find_future_floor, is_listed_launch_key, select_next_floor,
+};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::entry::OpenHeader;
 use pelagic_types::genesis::Genesis;
@@ -188,6 +190,14 @@ impl KeyStore {
         self.secrets
             .keys()
             .any(|name| matches!(name, SecretName::Share { ceremony: other, .. } if *other == ceremony))
+    }
+
+    /// Takes the floor of [`find_future_floor`], whose replacement must be durable.
+    pub(crate) fn take_future_floor(&mut self, facts: FloorFacts) -> Option<Erasure> {
+        let name = SecretName::Floor(find_future_floor(self.secrets.keys().copied(), facts)?);
+        self.secrets.remove(&name);
+        self.in_flight.insert(name);
+        Some(Erasure(vec![name]))
     }
 
     /// Applies S10.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use pelagic_types::bytes::{Bytes, Hash};
-use pelagic_types::identifiers::{CeremonyId, ControlLogId};
+use pelagic_types::identifiers::ControlLogId;
 use pelagic_types::store::SecretStore;
 
 use super::*;
@@ -86,16 +86,37 @@ fn lost_share_does_not_undo_a_revocation() {
     assert_eq!(restart_without_secrets(root.path()), [""; 0]);
 }
 
-/// Version 0.4.0 wrote no mark, and its `decommission` listed the floor as erased.
+/// Version 0.4.0 wrote no mark.
 #[test]
-fn start_retains_an_unmarked_floor_which_then_survives_its_erasure() {
+fn start_retains_an_unmarked_floor_until_the_protocol_erases_it() {
     let root = tempfile::tempdir().unwrap();
     fs::create_dir_all(root.path().join("data/secrets")).unwrap();
     let unrecorded = SecretDirectory::new(&Disk::REAL, root.path().join("data/secrets"));
     unrecorded.write_secret(&format_floor(5), &[2; 32]).unwrap();
-    for _ in 0..2 {
-        open_directory(root.path()).erase_secret(&format_floor(5)).unwrap();
-        assert_eq!(restart_without_secrets(root.path()), [format_floor(5)]);
+    open_directory(root.path());
+    assert_eq!(restart_without_secrets(root.path()), [format_floor(5)]);
+    open_directory(root.path()).erase_secret(&format_floor(5)).unwrap();
+    assert_eq!(restart_without_secrets(root.path()), [""; 0]);
+}
+
+#[test]
+fn conversion_gives_a_floor_only_to_a_directory_without_a_share_from_before_floors() {
+    for (version, share_name, expected_count) in [(3, None, 1), (3, Some(format_share(1)), 0), (5, None, 0)] {
+        let root = tempfile::tempdir().unwrap();
+        let Owner { genesis_hash, transport_key } = create_owner();
+        let checksum =
+            crc32fast::hash(&serde_json::to_vec(&(version, (), (genesis_hash, transport_key))).unwrap());
+        let format = serde_json::json!({
+            "version": version, "genesis_hash": genesis_hash, "transport_key": transport_key, "checksum": checksum,
+        });
+        fs::write(root.path().join("format.json"), format.to_string()).unwrap();
+        fs::create_dir(root.path().join("secrets")).unwrap();
+        let secrets = SecretDirectory::new(&Disk::REAL, root.path().join("secrets"));
+        share_name.iter().for_each(|name| secrets.write_secret(name, &[2; 32]).unwrap());
+        let directory = DataDirectory::lock(&Disk::REAL, root.path()).unwrap();
+        directory.convert_format(create_owner(), &root.path().join("identity.json")).unwrap();
+        let floor_count = secrets.files.list_blobs("floor-").unwrap().len();
+        assert_eq!(floor_count, expected_count, "version {version}, {share_name:?}");
     }
 }
 

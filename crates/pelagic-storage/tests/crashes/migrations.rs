@@ -73,7 +73,11 @@ impl Workload for MigrationWorkload {
         let history = directory
             .get_history()
             .map(|history| History::open_read_only_on(&copy, &path, history.get_anchor()));
-        let content = Content::read_from(&directory, history.transpose()?.as_ref())?;
+        let mut content = Content::read_from(&directory, history.transpose()?.as_ref())?;
+        // The conversion adds this floor to a directory without a share.
+        if !self.content.secrets.keys().any(|name| name.starts_with("share-") || name.starts_with("floor-")) {
+            content.secrets.remove("floor-000000000000-0000");
+        }
         assert!(content.certificates == self.content.certificates, "lost height");
         assert!(content == *self.content, "lost blob or secret");
         Ok(journal)

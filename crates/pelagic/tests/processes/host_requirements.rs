@@ -133,6 +133,15 @@ fn validator_with_read_only_keys_starts_and_revives_no_erased_share() {
 
 #[test]
 #[ignore = "needs root"]
+fn read_only_first_start_file_gives_a_floor_without_any_peer() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    mount_keys_read_only(&mut network, "true");
+    network.nodes[0].restart().wait_for_output("the validator started");
+    assert_eq!(network.list_files(0, "secrets", "floor-").len(), 1);
+}
+
+#[test]
+#[ignore = "needs root"]
 fn validator_refuses_an_initial_key_that_it_cannot_erase() {
     let mut network = Network::create(CURRENT_BINARY, 4, None);
     mount_keys_read_only(&mut network, "true");

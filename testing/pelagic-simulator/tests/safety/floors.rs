@@ -79,3 +79,20 @@ fn absent_member_with_only_a_superseded_share_completes_a_quorum() {
     simulation.start_node(3);
     assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
 }
+
+/// Version 0.4.0 stored such a floor for an initial key with a later first epoch.
+#[test]
+fn absent_member_with_a_future_floor_completes_a_quorum() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.crash_node(3);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    simulation.crash_node(0);
+    let store = simulation.nodes[3].get_store();
+    store.erase_secret("floor-000000000000-0000").unwrap();
+    store.write_secret("floor-000000000008-0000", &[1; 32]).unwrap();
+    // The checker rightly finds that floor unusable, so the disk counts as replaced.
+    simulation.restore_disk(3, simulation.copy_disk(3));
+    simulation.start_node(3);
+    assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+    assert!(simulation.nodes[3].find_floor().is_some_and(|floor| floor.log.0 < 8));
+}

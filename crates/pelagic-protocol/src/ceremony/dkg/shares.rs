@@ -65,7 +65,7 @@ impl Shares {
                 && !is_superseded
                 && !signer.get_keys().has_share(&root)
                 && !self.derivations.contains_key(&root)
-                && let Some(derivation) = derive_share(context, signer, objects, &sharing, receiver)
+                && let Some(derivation) = derive_share(context, signer, log, objects, &sharing, receiver)
             {
                 self.derivations.insert(root, derivation);
             }
@@ -87,18 +87,19 @@ impl Shares {
 }
 
 /// Starts the job that derives the share of `receiver`. Returns `None` while its bundles are being fetched, or
-/// while it needs a floor.
+/// while it needs a floor that `log` has reached.
 fn derive_share(
     context: &mut Context,
     signer: &Signer,
+    log: &ControlLog,
     objects: &mut Objects,
     source: &SharingWithOpen,
     receiver: u16,
 ) -> Option<Derivation> {
     let (keys, named_key) = (signer.get_keys(), source.find_encryption_key(receiver));
     let Some(key) = named_key.and_then(|key| keys.find_receiver_key(source.get_ceremony(), &key)) else {
-        let awaits_floor =
-            named_key.is_some_and(|key| keys.is_fallback_key(&key)) && keys.find_floor().is_none();
+        let awaits_floor = named_key.is_some_and(|key| keys.is_fallback_key(&key))
+            && keys.find_floor().is_none_or(|floor| floor.log > log.get_head().log);
         return (!awaits_floor).then_some(Derivation::Impossible);
     };
     let (root, sharing) = (source.get_root(), source.get_sharing().clone());
