@@ -4,8 +4,8 @@ use std::path::Path;
 
 use rustix::process::{Signal, getpid, kill_process};
 
+use crate::NodeConfig;
 use crate::files::FileError;
-use crate::{NodeConfig, check_host};
 
 /// The environment variable that holds an [`AcceptedConfig`].
 const VARIABLE: &str = "PELAGIC_ACCEPTED_CONFIG";
@@ -31,15 +31,16 @@ impl AcceptedConfig {
     }
 
     /// Returns the settings of the binary that this process has replaced, whatever the file at `path` now holds. It loads
-    /// that file if there are none, or if they fail a check of the host, which only the file had to pass. The caller must
+    /// that file if there are none, or if they fail `is_usable`, a check of the host that only the file had to pass. The caller must
     /// have called [`crate::block_node_signals`].
-    pub fn load_config(path: &Path) -> Result<NodeConfig, FileError> {
+    pub fn load_config(
+        path: &Path,
+        is_usable: impl Fn(&NodeConfig) -> bool,
+    ) -> Result<NodeConfig, FileError> {
         let loaded = NodeConfig::load(path);
         let accepted = std::env::var(VARIABLE).ok().and_then(|text| toml::from_str(&text).ok());
         let accepted = accepted.map(|accepted| NodeConfig { source_file: Some(path.to_owned()), ..accepted });
-        match accepted
-            .filter(|accepted| loaded.as_ref().ok() != Some(accepted) && check_host(accepted).is_ok())
-        {
+        match accepted.filter(|accepted| loaded.as_ref().ok() != Some(accepted) && is_usable(accepted)) {
             Some(accepted) => {
                 // The reload reports why the file is refused, or that its changes apply at the next start.
                 kill_process(getpid(), Signal::HUP).expect("a process may signal itself");

@@ -51,7 +51,10 @@ pub struct RelayArguments {
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     thread::Builder::new().name("stop-timeout".into()).spawn(exit_after_stop_timeout)?;
     // A check inherits the environment of the node that runs it, and is about the file.
-    let load_config = if arguments.check_host { NodeConfig::load } else { AcceptedConfig::load_config };
+    let load_config = |path| match arguments.check_host {
+        true => NodeConfig::load(path),
+        false => AcceptedConfig::load_config(path, |config| pelagic_node::check_host(config).is_ok()),
+    };
     let mut config = load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     config.finishes_genesis = arguments.finish_genesis;
