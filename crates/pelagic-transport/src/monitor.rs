@@ -180,9 +180,13 @@ impl PeerMonitor {
         failures
     }
 
-    /// Runs a handshake with `id`, which may be this node, at `address`. Returns the cause of a failure within
-    /// `probe_timeout`, or `None` if other requests leave this one less than half of that time.
-    pub async fn probe_address(self: &Arc<Self>, id: PeerId, address: String) -> Option<Result<(), String>> {
+    /// Runs a handshake with `id`, which may be this node, at `address`. Returns its announcement or the cause of a failure
+    /// within `probe_timeout`, or `None` if other requests leave this one less than half of that time.
+    pub async fn probe_address(
+        self: &Arc<Self>,
+        id: PeerId,
+        address: String,
+    ) -> Option<Result<Announcement, String>> {
         let (monitor, deadline) = (self.clone(), Instant::now() + self.probe_timeout);
         let probe = async move {
             let _permit =
@@ -240,14 +244,19 @@ impl PeerMonitor {
         let context = &self.router.context;
         let handshake =
             run_handshake(context, address, stream, Purpose::Probe, Some(context.credentials.get_peer_id()));
-        self.finish_probe(handshake, Instant::now() + self.probe_timeout).await
+        self.finish_probe(handshake, Instant::now() + self.probe_timeout).await.map(drop)
     }
 
     fn create_address(&self, id: PeerId, listed_address: &str) -> Address {
         Address::new(self.address_overrides.get(&id).map_or(listed_address, String::as_str))
     }
 
-    async fn probe_peer(&self, id: PeerId, address: &str, deadline: Instant) -> Result<(), TransportError> {
+    async fn probe_peer(
+        &self,
+        id: PeerId,
+        address: &str,
+        deadline: Instant,
+    ) -> Result<Announcement, TransportError> {
         let address = self.create_address(id, address);
         let handshake = open_session(&self.router.context, &address, Purpose::Probe, Some(id));
         self.finish_probe(Box::pin(handshake), deadline).await
@@ -257,9 +266,10 @@ impl PeerMonitor {
         &self,
         handshake: impl Future<Output = Result<Session, TransportError>>,
         deadline: Instant,
-    ) -> Result<(), TransportError> {
+    ) -> Result<Announcement, TransportError> {
         let mut session =
             timeout_at(deadline, handshake).await.map_err(|_| TransportError::create_timeout())??;
-        self.router.check_announcement(&mut session, Direction::Outbound)
+        self.router.check_announcement(&mut session, Direction::Outbound)?;
+        Ok(session.announcement)
     }
 }

@@ -66,6 +66,7 @@ impl TestNode {
     ) -> Self {
         let credentials = Arc::new(Credentials {
             client_url: None,
+            key_proof: [0; 48],
             key_pair: KeyPair::new(&X25519SecretKey::from_bytes([key_byte; 32])),
             genesis_hash: [0; 32],
             version: Version::new(1),
@@ -397,7 +398,7 @@ async fn attempt_to_connect_and_probe_outlast_the_longest_round_trip() {
     node.run_until(|node| node.transport.certification.access_table(|table| table.is_connected(peer.id)))
         .await;
     assert_eq!(node.transport.metrics.get_lane(Lane::Certification).failed_dials.get(), 0);
-    assert_eq!(probe.await.unwrap(), Some(Ok(())));
+    probe.await.unwrap().unwrap().unwrap();
     assert!(node.transport.certification.context.limits.acknowledgement_timeout > 2 * MAX_ROUND_TRIP);
 }
 

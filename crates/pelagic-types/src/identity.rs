@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_crypto::bls::{PublicKey, prove_possession};
+use pelagic_crypto::bls::{HashedMessage, PublicKey, prove_possession, sign_message};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
@@ -95,6 +95,18 @@ pub struct PublicKeys {
     pub vote_key: Bytes<96>,
     pub transport_key: PeerId,
     pub authentication_key: Bytes<48>,
+}
+
+impl PublicKeys {
+    /// Returns whether `proof` is the result of [`IdentityKeys::create_key_proof`] for exactly these keys.
+    pub fn verify_key_proof(&self, proof: &[u8; 48]) -> bool {
+        PublicKey::from_bytes(&self.vote_key.0)
+            .is_ok_and(|key| key.verify_encoded(&self.hash_to_curve(), proof, None))
+    }
+
+    fn hash_to_curve(&self) -> HashedMessage {
+        HashedMessage::hash(&Hash::compute_tagged("PELAGIC-KEY-PROOF-V1", self).0)
+    }
 }
 
 /// Why an identity is malformed.
@@ -249,6 +261,12 @@ impl IdentityKeys {
     /// Returns the transport public key.
     pub fn derive_peer_id(&self) -> PeerId {
         PeerId(self.transport_key.derive_public_key())
+    }
+
+    /// Returns the vote key's signature on all three public keys. In a handshake, which authenticates the transport key, it
+    /// shows that the holders of both keys claim this authentication key.
+    pub fn create_key_proof(&self) -> [u8; 48] {
+        sign_message(&self.vote_key, &self.derive_public_keys().hash_to_curve()).to_bytes()
     }
 
     /// Returns the three public keys.

@@ -337,8 +337,17 @@ impl ChainApi {
         let identity: PublicIdentity = serde_json::from_slice(&read_body(body, MAX_IDENTITY_SIZE).await?)
             .map_err(create_malformed_error)?;
         check_peer_address(&identity.address).map_err(create_malformed_error)?;
+        let keys = identity.get_keys();
         match self.monitor.probe_address(identity.transport_key, identity.address).await {
-            Some(Ok(())) => Ok(json!({"reachable": true})),
+            Some(Ok(announcement))
+                if announcement.key_proof.as_ref().is_some_and(|proof| keys.verify_key_proof(proof)) =>
+            {
+                Ok(json!({"reachable": true}))
+            }
+            Some(Ok(_)) => {
+                let cause = "the node with this transport_key has another vote_key or authentication_key";
+                Ok(json!({"reachable": false, "cause": cause}))
+            }
             Some(Err(cause)) => Ok(json!({"reachable": false, "cause": cause})),
             None => {
                 Err(ApiError::unavailable("too_many_probes", "the limit of concurrent probes is reached"))

@@ -68,6 +68,7 @@ impl<'a> Services<'a> {
         });
         let credentials = Arc::new(Credentials {
             client_url: client_url.map(|signed| (signed.url, signed.signature.0)),
+            key_proof: local.keys.create_key_proof(),
             key_pair: KeyPair::new(&local.keys.transport_key),
             genesis_hash: local.owner.genesis_hash.0,
             version: Version::new(config.wire_version),

@@ -59,6 +59,9 @@ pub struct Announcement {
     /// The URL of the sender's client API, and its unverified signature. Wire versions below 7 omit the field.
     #[borsh(deserialize_with = "deserialize_appended_option")]
     pub client_url: Option<Box<(String, [u8; 48])>>,
+    /// The sender's unverified signature on its public keys. Only a probe has it, and none of a wire version below 9.
+    #[borsh(deserialize_with = "deserialize_appended_option")]
+    pub key_proof: Option<Box<[u8; 48]>>,
 }
 
 /// The unverified certificate that an authenticated peer has announced.

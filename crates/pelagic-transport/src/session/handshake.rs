@@ -60,6 +60,8 @@ pub struct Credentials {
     pub upgrade_height: Mutex<Option<u64>>,
     /// See [`Announcement::client_url`].
     pub client_url: Option<(String, [u8; 48])>,
+    /// See [`Announcement::key_proof`].
+    pub key_proof: [u8; 48],
     /// The source of the other announced fields.
     pub chain: Arc<dyn ChainState>,
 }
@@ -112,7 +114,7 @@ impl Credentials {
             return Err(TransportError::UnexpectedPeer { peer_id });
         }
         let wire_version = announcement.version.wire;
-        let mut last_message = encode_message(&mut state, &self.encode_announcement(wire_version))?;
+        let mut last_message = encode_message(&mut state, &self.encode_announcement(purpose, wire_version))?;
         if purpose == Purpose::Probe || wire_version != self.version.wire {
             // No record will follow.
             stream.write_all(&std::mem::take(&mut last_message)).await?;
@@ -129,7 +131,9 @@ impl Credentials {
         let mut state = self.create_state(purpose, false)?;
         let payload = receive_message(&mut stream, &mut state).await?;
         let wire_version = u32::from_be_bytes(*payload.first_chunk().ok_or(TransportError::Announcement)?);
-        stream.write_all(&encode_message(&mut state, &self.encode_announcement(wire_version))?).await?;
+        stream
+            .write_all(&encode_message(&mut state, &self.encode_announcement(purpose, wire_version))?)
+            .await?;
         let announcement = receive_announcement(&mut stream, &mut state).await?;
         finish_handshake(stream, state, announcement, Vec::new())
     }
@@ -143,7 +147,7 @@ impl Credentials {
         Ok(Box::new(start_handshake(&self.key_pair, &prologue, is_initiator)?))
     }
 
-    fn encode_announcement(&self, peer_wire_version: u32) -> Vec<u8> {
+    fn encode_announcement(&self, purpose: Purpose, peer_wire_version: u32) -> Vec<u8> {
         let is_peer_outdated = peer_wire_version < self.version.wire;
         let final_certificate = is_peer_outdated.then(|| self.chain.read_highest_certificate()).flatten();
         let announcement = Announcement {
@@ -156,6 +160,7 @@ impl Credentials {
             final_certificate,
             instance_id: self.instance_id,
             client_url: self.client_url.clone().map(Box::new),
+            key_proof: (purpose == Purpose::Probe).then(|| Box::new(self.key_proof)),
         };
         borsh::to_vec(&announcement).expect("writing to a Vec is infallible")
     }

@@ -109,9 +109,15 @@ fn chain_api_refuses_unbound_foreign_and_altered_identities() {
     }
     let misplaced = replace_field(&members[1], "address", members[0]["address"].clone());
     let malformed = replace_field(&members[1], "address", "no-port".into());
-    for (identity, expected) in
-        [(&members[1], (200, Some(true))), (&misplaced, (200, Some(false))), (&malformed, (400, None))]
-    {
+    let copies = ["vote_key", "authentication_key"]
+        .map(|field| replace_field(&members[1], field, members[0][field].clone()));
+    for (identity, expected) in [
+        (&members[1], (200, Some(true))),
+        (&misplaced, (200, Some(false))),
+        (&copies[0], (200, Some(false))),
+        (&copies[1], (200, Some(false))),
+        (&malformed, (400, None)),
+    ] {
         let (status, reply) = network.nodes[2].call_chain_api("POST", "/v1/probes", identity);
         assert_eq!((status, reply["reachable"].as_bool()), expected, "{reply}");
     }
