@@ -46,6 +46,12 @@ pub(crate) fn lacks_seal(store: &dyn Store, file: &LogFile) -> io::Result<bool> 
 }
 
 impl LogRepair {
+    /// Starts at the first position of `log`, whose epoch has the roots `committee` and `sharing`.
+    pub fn new(log: ControlLogId, committee: Hash, sharing: Hash) -> Self {
+        let file = LogFile { committee, sharing, decisions: Vec::new() };
+        Self { log, file, committee: None, is_refreshing: false }
+    }
+
     /// Takes the committee of `log` from the first certificate of its epoch. Returns `None` if the history lacks that.
     pub fn read_from(store: &dyn Store, genesis: &Genesis, log: ControlLogId) -> io::Result<Option<Self>> {
         let roots = match log.get_epoch() {
@@ -53,8 +59,7 @@ impl LogRepair {
                 .map(|first| (Bytes(first.body.committee_root), Bytes(first.body.transcript_root))),
             None => Some((genesis.committee.get_root(), Hash::ZERO)),
         };
-        let file = roots.map(|(committee, sharing)| LogFile { committee, sharing, decisions: Vec::new() });
-        Ok(file.map(|file| Self { log, file, committee: None, is_refreshing: false }))
+        Ok(roots.map(|(committee, sharing)| Self::new(log, committee, sharing)))
     }
 
     /// Returns whether `store` has the epoch's first sharing, or the entry that sealed the genesis log. That tells a

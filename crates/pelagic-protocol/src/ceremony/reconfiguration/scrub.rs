@@ -144,7 +144,7 @@ fn find_damage(
             if log != ControlLogId::GENESIS
                 && tolerate_error(lacks_seal(store, &file), io::ErrorKind::NotFound)? == Some(true)
             {
-                damage.past_logs.extend(LogRepair::read_from(store, genesis, log)?);
+                damage.past_logs.push(LogRepair::new(log, file.committee, file.sharing));
             }
         } else if let Some(repair) = LogRepair::read_from(store, genesis, log)?
             && (LogFile::has_blob(store, log)? || repair.has_followed_log(store)?)
