@@ -51,9 +51,8 @@ fn control_roster_with_a_new_transport_key_does_not_crash_the_leaver() {
     assert_eq!(replace_leaver_by_foreign_keys(false), Ok(()));
 }
 
-/// No sealed state knows the pending joiner, so the roster is valid.
-#[test]
-fn pending_joiner_does_not_take_an_identity_with_its_transport_key_for_its_own() {
+/// Seats a copy of the transport key of a pending joiner, which it returns. No sealed state knows that, so the roster is valid.
+fn seat_partial_copy() -> (Simulation, usize) {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     let joiner = start_joiner(&mut simulation);
     // The checker identifies members by transport key, and the listed one never runs.
@@ -62,6 +61,24 @@ fn pending_joiner_does_not_take_an_identity_with_its_transport_key_for_its_own()
     assert_eq!(submit_replacement(&mut simulation, 1, LEAVER, &identity), Ok(()));
     stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
     assert_eq!(simulation.get_committee(2).unwrap().get_members()[LEAVER].vote_key, identity.vote_key);
+    (simulation, joiner)
+}
+
+/// Expected to fail: "A copied key bars a joiner" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the joiner is barred")]
+fn joiner_replaces_the_absent_member_that_has_copied_its_key() {
+    let (mut simulation, joiner) = seat_partial_copy();
+    let identity = simulation.nodes[joiner].identity.clone();
+    submit_replacement(&mut simulation, 3, LEAVER, &identity).expect("the joiner is barred");
+    stop_chain_at(&mut simulation, 3 * EPOCH_LENGTH + 2);
+    assert_eq!(simulation.get_committee(3).unwrap().get_members()[LEAVER].vote_key, identity.vote_key);
+    assert!(simulation.nodes[joiner].get_status().unwrap().has_share);
+}
+
+#[test]
+fn pending_joiner_does_not_take_an_identity_with_its_transport_key_for_its_own() {
+    let (simulation, joiner) = seat_partial_copy();
     let status = simulation.nodes[joiner].get_status().unwrap();
     assert_eq!((status.state, status.epoch, status.member_index), (State::Joining, 2, None));
 }
