@@ -6,3 +6,12 @@
 - **Fix.** In a probe's handshake, a node announces its vote key's signature on all three public keys. The handshake authenticates the transport key, and the authentication key signs the identity.
 - **Cost.** One signature per start, and one pairing per `POST /v1/probes`.
 - **Test.** `chain_api_refuses_unbound_foreign_and_altered_identities` probes a member with each other key replaced.
+
+## What remains
+
+A committee of 7 or more probes no joiner. A partial copy that is seated there bars the real joiner (`partial_key_match`) until another joiner replaces it.
+`joiner_replaces_the_absent_member_that_has_copied_its_key` is expected to fail.
+
+One attempt let a joiner share a transport or vote key with a member that the roster removes. That test then passed, and the joiner got its share. But the reverse roster, in which a stranger
+copies an honest leaver's transport key, made a member penalize that leaver for an invalid registration, so the attempt was undone. The exception must therefore cover only an absent
+member that is not elected. That needs the absent indices in `Succession::submit_roster`, and an election rule that gives the joiner exactly that seat. Neither was built.
