@@ -6,9 +6,10 @@ import { type TestContext, test } from "node:test";
 import { createTemporaryDirectory, waitUntil } from "../../clients/test-support/helpers.ts";
 import { sendError, sendJson, startServer } from "../../clients/test-support/mock-server.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
+import { MAX_PENDING_POLL_COUNT } from "../src/adapter/head-follower.ts";
 import type { Block } from "../src/adapter/validator-client.ts";
 import { startAnvil } from "../test-support/anvil.ts";
-import { type Provider, startProvider } from "../test-support/provider.ts";
+import { forwardRequest, type Provider, startProvider } from "../test-support/provider.ts";
 import {
   MAIN_FILE,
   type Options,
@@ -104,6 +105,35 @@ test("takes heads from newHeads without polling, and subscribes again after a di
     await submitNextBlock();
   }
   assert.doesNotMatch(adapter.output, /hunter/);
+});
+
+test("reads each notified head without waiting for earlier reads, up to a limit", async (context) => {
+  const { anvil, options, validator } = await createFixture(context, true);
+  const provider = await startProvider(context, anvil.url);
+  const gateway = await startWebSocketGateway(context, anvil.url);
+  const adapter = new ServiceProcess(context, "adapter", {
+    ...options,
+    "rpc-url": provider.url,
+    "rpc-timeout-ms": 600_000,
+    "rpc-websocket-url": gateway.url,
+  });
+  await adapter.waitForOutput(/(subscribed to newHeads)/);
+  await waitUntil("a submission", () => validator.blocks.length > 0);
+  let [pendingCount, isStalled] = [0, true];
+  provider.behavior = async (exchange) => {
+    pendingCount++;
+    await waitUntil("the end of the stall", () => !isStalled);
+    return forwardRequest(exchange);
+  };
+  await anvil.client.mine({ blocks: 3 * MAX_PENDING_POLL_COUNT });
+  await waitUntil("overlapping reads", () => pendingCount >= MAX_PENDING_POLL_COUNT);
+  // A reconciliation reads the head too.
+  assert.ok(pendingCount <= MAX_PENDING_POLL_COUNT + 1);
+  isStalled = false;
+  const height = Number(await anvil.client.getBlockNumber());
+  await waitUntil("the last block", () =>
+    validator.blocks.some((block) => block.height === height),
+  );
 });
 
 test("submits no hash that only a notification has", async (context) => {

@@ -10,6 +10,6 @@
   [A reply is a hint](../design/reply-is-a-hint.md) lists every value.
 - **Cost.** One more round trip to the chain node per block, one `eth_blockNumber` per idle second, and twice the calls to the staking contract.
   From block to submission at p50, in three runs on busy cores against the earlier table: 6 to 19 ms instead of 3 to 6 with a local node, and **366 to 415 ms instead of 66 to 68** with
-  100 ms blocks and a node 120 ms away, because the reads are sequential. Concurrent reads by number might halve that; they were not tried.
+  100 ms blocks and a node 120 ms away, because the reads are sequential. [Overlapping reads](../design/overlapping-head-reads.md) have since halved that.
 - **Tests.** `adapter.test.ts`: "submits no hash that only a notification has", "replaces a silent subscription ...". `block-submitter.test.ts`:
   "... after any one false header". `staking.test.ts`: "keeps no registration from one false reply".

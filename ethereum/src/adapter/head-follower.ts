@@ -3,7 +3,7 @@
  *
  * It only saves time. It reports no problem and may miss a head, since each reconciliation of the
  * `BlockSubmitter` reads the head again. A notification only starts a read: on some chains, its hash
- * is not that of the block.
+ * is not that of the block. These reads overlap, so that a distant node's blocks do not queue.
  */
 import type { Logger } from "pino";
 import type { Endpoint } from "../endpoint.ts";
@@ -20,6 +20,8 @@ const MAX_IDLE_DELAY_MS = 1000;
 const SUBSCRIPTION_CHECK_INTERVAL_MS = 1000;
 /** A subscription that trails the chain node's replies for this long is replaced. */
 const MAX_SUBSCRIPTION_LAG_MS = 10_000;
+/** Each notification gets its own read while a round trip lasts fewer block times than this. */
+export const MAX_PENDING_POLL_COUNT = 8;
 const MIN_RECONNECT_DELAY_MS = 1000;
 const MAX_RECONNECT_DELAY_MS = 60_000;
 
@@ -42,6 +44,11 @@ export class HeadFollower {
   #headTimeMs = performance.now();
   /** After a notification, and after a poll that found a new head. */
   #isHeadExpected = true;
+  #pollTimer: NodeJS.Timeout | undefined;
+  #pendingPollCount = 0;
+  #lastPollIndex = 0;
+  /** The index of the poll that read `#head`. The reply to an earlier one is stale. */
+  #headPollIndex = 0;
 
   constructor(chain: Chain, pollIntervalMs: number, logger: Logger) {
     this.#chain = chain;
@@ -52,13 +59,13 @@ export class HeadFollower {
   /** Calls `onHead`, which must not throw, with the newest head whenever the last call has ended. */
   async followHeads(endpoint: Endpoint, onHead: (head: Header) => Promise<void>): Promise<never> {
     this.#subscribeToHeads(endpoint);
+    this.#startPoll();
     for (let delivered: Header | undefined; ;) {
-      const delayMs = await this.#pollHead().catch(() => MAX_IDLE_DELAY_MS);
       if (this.#head && this.#head !== delivered) {
         delivered = this.#head;
         await onHead(delivered);
       }
-      await this.#wakeup.waitForWakeup(delayMs);
+      await this.#wakeup.waitForWakeup(MAX_IDLE_DELAY_MS);
     }
   }
 
@@ -81,8 +88,23 @@ export class HeadFollower {
     return subscription.height === headHeight;
   }
 
+  /** Starts a poll without waiting for earlier ones. The last one that started schedules the next. */
+  #startPoll(): void {
+    if (this.#pendingPollCount === MAX_PENDING_POLL_COUNT) return;
+    clearTimeout(this.#pollTimer);
+    this.#pendingPollCount++;
+    const pollIndex = ++this.#lastPollIndex;
+    void this.#pollHead(pollIndex)
+      .catch(() => MAX_IDLE_DELAY_MS)
+      .then((delayMs) => {
+        this.#pendingPollCount--;
+        if (pollIndex === this.#lastPollIndex)
+          this.#pollTimer = setTimeout(() => this.#startPoll(), delayMs);
+      });
+  }
+
   /** Returns the delay before the next poll. */
-  async #pollHead(): Promise<number> {
+  async #pollHead(pollIndex: number): Promise<number> {
     const isHeadExpected = this.#isHeadExpected;
     this.#isHeadExpected = false;
     // A block lists all its transactions, so one that is probably unchanged is not read again.
@@ -90,7 +112,7 @@ export class HeadFollower {
       ? undefined
       : await this.#chain.fetchLatestHeight().catch(() => undefined);
     const isUnchanged = this.#head !== undefined && height === this.#head.height;
-    const hasFoundHead = !isUnchanged && this.#recordHead(await this.#chain.getHead(0));
+    const hasFoundHead = !isUnchanged && this.#recordHead(await this.#chain.getHead(0), pollIndex);
     if (this.#checkSubscription(this.#head?.height)) return SUBSCRIPTION_CHECK_INTERVAL_MS;
     this.#isHeadExpected ||= hasFoundHead;
     const idleDelayMs = this.getHeadAgeMs() * IDLE_DELAY_RATIO;
@@ -98,9 +120,12 @@ export class HeadFollower {
   }
 
   /** Returns whether `head` is new. */
-  #recordHead(head: Header): boolean {
+  #recordHead(head: Header, pollIndex: number): boolean {
+    if (pollIndex < this.#headPollIndex) return false;
+    this.#headPollIndex = pollIndex;
     if (head.block_hash === this.#head?.block_hash) return false;
     [this.#head, this.#headTimeMs] = [head, performance.now()];
+    this.#wakeup.wakeLoop();
     return true;
   }
 
@@ -114,13 +139,13 @@ export class HeadFollower {
         if (this.#subscription) this.#subscription.height = height;
         this.#reconnectDelayMs = MIN_RECONNECT_DELAY_MS;
         this.#isHeadExpected = true;
-        this.#wakeup.wakeLoop();
+        this.#startPoll();
       },
       onEnd: (cause) => {
         if (this.#subscription || this.#reconnectDelayMs === MIN_RECONNECT_DELAY_MS)
           this.#logger.info({ cause: redactSecrets(cause) }, "polling, for lack of newHeads");
         this.#subscription = undefined;
-        this.#wakeup.wakeLoop();
+        this.#startPoll();
         setTimeout(() => this.#subscribeToHeads(endpoint), this.#reconnectDelayMs);
         this.#reconnectDelayMs = Math.min(2 * this.#reconnectDelayMs, MAX_RECONNECT_DELAY_MS);
       },
