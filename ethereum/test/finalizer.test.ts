@@ -123,13 +123,18 @@ test("checks and finalizes each head of a node that lags, without a request per 
   assert.equal(new Set(heights).size, heights.length);
 });
 
-test("keeps the tag and moves the head while a relay does not answer", async (context) => {
+test("passes on no head of a certified height while a relay does not answer", async (context) => {
   const { node, relay, finalizer, client } = await createFixture(context, 100);
   await client.setHead(getHash(3));
   relay.getCertificate = () => new Promise(() => {});
-  await client.setHead(getHash(9));
-  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(9), getHash(3)]);
+  const { payloadStatus } = await client.setHead(getHash(9, 5));
+  assert.equal(Object(payloadStatus).status, "SYNCING");
+  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(3), getHash(3)]);
+  node.tags.latest = getHash(9);
   await assert.rejects(finalizer.advanceFinality(), { code: "no_certificates" });
+  // The newest certificate needs no relay.
+  await client.setHead(getHash(101));
+  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(101), getHash(100)]);
 });
 
 test("names a certified block to a node that synchronizes, and refuses a contradicting target", async (context) => {

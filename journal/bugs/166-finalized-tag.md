@@ -11,7 +11,7 @@
 - **Leads that were real.** A tag above the node's head, as after a crash of Geth, made the proxy swallow every replayed head. A synchronizing node got its own
   old tag, although Reth picks its backfill target by that hash; it now gets the certified block, and a contradicting target is refused.
 - **Found by the new test.** One false null for an old head passed it on, and moved the head back.
-- **Rejected.** Failing an update while no relay has its certificate: a node could then not synchronize through pruned heights. It waits 2 s, and keeps the tag.
+- **Rejected.** Failing an update while no relay has its certificate: a node could then not synchronize through pruned heights. It waited 2 s, and kept the tag. [That was wrong](new-slow-relay-admits-head.md).
 - **Cost.** One more read per update. A lagging node's follower verifies one certificate per head. A node that never answers an update, and keeps the
   connection open, blocks later ones. If the connection breaks instead, only the node orders that update with the next.
 - **Tests.** `ethereum/test/finalizer.test.ts`.

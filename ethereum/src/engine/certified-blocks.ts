@@ -61,7 +61,8 @@ export class CertifiedBlocks {
   async findHighest(maxHeight: number): Promise<CertifiedBlock | undefined> {
     const [newest, client] = [this.getNewest(), this.#client];
     if (newest === undefined || newest.height <= maxHeight) return newest;
-    if (client === undefined || maxHeight < client.anchor.firstHeight) return undefined;
+    if (client === undefined) throw this.#failure;
+    if (maxHeight < client.anchor.firstHeight) return undefined;
     const block = this.#loadBlock(client, maxHeight);
     if (this.#lastRequestedHeight === maxHeight - 1) {
       const endHeight = Math.min(maxHeight + PREFETCH_COUNT, newest.height);

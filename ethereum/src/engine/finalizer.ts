@@ -127,7 +127,8 @@ export class Finalizer {
   /**
    * Passes a consensus client's `requested` fork choice to `sendUpdate`, with the certified block as
    * `finalized`. Returns false instead if its head is an ancestor of the finalized block, which the
-   * Engine API lets a node ignore. Throws `chain_diverged` if the head is on another branch.
+   * Engine API lets a node ignore. Throws `chain_diverged` if the head is on another branch, and
+   * `no_certificates` if its height is certified and no relay gives that certificate.
    */
   relayUpdate(
     requested: ForkChoice,
@@ -156,9 +157,7 @@ export class Finalizer {
       await this.#checkAncestor(head, await engine.chain.getBlockByHeight(head.height));
       return undefined;
     }
-    // A relay's failure must not stop the node, so the tag then stays. `advanceFinality` reports it.
-    const certified =
-      head && (await this.#certificates.findHighest(head.height).catch(() => undefined));
+    const certified = head && (await this.#certificates.findHighest(head.height));
     const final =
       certified && certified.height >= (finalized?.height ?? -1) ? certified : finalized;
     this.#expectedFinal = final;

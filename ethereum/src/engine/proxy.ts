@@ -3,7 +3,7 @@ import { once } from "node:events";
 import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import express, { type Response as Reply, type Request } from "express";
-import { isHash } from "viem";
+import { type Hash, isHash } from "viem";
 import { convertHeader } from "../adapter/chain.ts";
 import type { ListenAddress } from "../options.ts";
 import { describeError, Problem } from "../problem.ts";
@@ -75,6 +75,11 @@ export class EngineProxy {
         sendError(reply, null, ERROR_CODES.invalidRequest, `${UPDATE_METHOD} cannot be in a batch`);
     } catch (error) {
       const { code, message: text } = Problem.fromError(error);
+      if (code === "no_certificates") {
+        this.#service.logWarning({ code }, text);
+        // The Engine API's status for a head that cannot be validated yet.
+        return sendStatus(reply, update?.id, "SYNCING", null);
+      }
       const isRefusal = code === "chain_diverged";
       this.#service.logWarning({ code: isRefusal ? "fork_choice_refused" : "engine_failed" }, text);
       if (isRefusal) sendError(reply, update?.id, ERROR_CODES.invalidForkChoice, text);
@@ -97,13 +102,7 @@ export class EngineProxy {
       // The lock must outlast the node's work, so no disconnection or timeout aborts this.
       return Object(await this.#forwardRequest(body, reply));
     });
-    if (isSent) return;
-    const payloadStatus = {
-      status: "VALID",
-      latestValidHash: requested.headBlockHash,
-      validationError: null,
-    };
-    reply.json({ jsonrpc: "2.0", id: call.id, result: { payloadStatus, payloadId: null } });
+    if (!isSent) sendStatus(reply, call.id, "VALID", requested.headBlockHash);
   }
 
   /** Some nodes serve a block by hash only once it is canonical, which is too late to check its ancestors. */
@@ -123,6 +122,12 @@ export class EngineProxy {
     reply.status(response.status).type("json").send(content);
     return Object(parseJson(content)).result;
   }
+}
+
+/** Answers an update that has not reached the node. */
+function sendStatus(reply: Reply, id: unknown, status: string, latestValidHash: Hash | null): void {
+  const payloadStatus = { status, latestValidHash, validationError: null };
+  reply.json({ jsonrpc: "2.0", id, result: { payloadStatus, payloadId: null } });
 }
 
 function sendError(reply: Reply, id: unknown, code: number, message: string): void {
