@@ -134,6 +134,24 @@ test("gives a call the real base fee, although the node gives it 0", async () =>
   );
 });
 
+test("gives no outcome that needs a gas price below the base fee, unless the node does", async () => {
+  const rpcUrl = await chain.startRpcServer((call) =>
+    call.method === "eth_call" ? { result: pad("0x") } : chain.forwardCall(call),
+  );
+  const { sendCall: sendToGeth } = createProvider({ rpcUrl });
+  // `tx.gasprice - block.basefee`, and a creation that reverts if that is negative.
+  const subtraction = createProbe("483a03");
+  const requirement = createProbe("483a1015600a575f5ffd5b5f");
+  for (const [method, call] of [
+    ["eth_call", subtraction],
+    ["eth_call", requirement],
+    ["eth_estimateGas", requirement],
+  ] as const)
+    await assertRejects(sendToGeth(method, call), "invalid_params", /set call.maxFeePerGas/);
+  const fees = { from, maxFeePerGas: toHex(10n ** 10n), maxPriorityFeePerGas: "0x0" };
+  assert.equal(await sendToGeth("eth_call", { ...requirement, ...fees }), pad("0x"));
+});
+
 test("refuses an input with which a precompile would block the event loop", async () => {
   const { sendCall } = createProvider({ osakaTime: Infinity });
   for (const [address, data] of [

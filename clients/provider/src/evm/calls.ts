@@ -159,8 +159,14 @@ async function requireServerOutcome(
   if (
     request.maxFeePerGas === 0n &&
     (await executeInEachFork({ ...context, baseFee: 0n }, forks, gasLimit)).some(isExpected)
-  )
-    return;
+  ) {
+    if (!outcomes.some(({ hasReadGasPrice }) => hasReadGasPrice)) return;
+    // No transaction has a gas price of 0 beside the real base fee, so `outcomes` are impossible.
+    throw new ProviderError(
+      "invalid_params",
+      "the call reads GASPRICE and depends on BASEFEE, which the RPC server sets to 0 in a call without fees; set call.maxFeePerGas",
+    );
+  }
   throw new ProviderError(
     "verification_failed",
     `the RPC server's outcome of the call in block ${header.height} differs from that by the rules of ${forks.join(" or ")}: the chain has other rules, or the server is dishonest`,

@@ -16,6 +16,7 @@ import { CallState, type StateReader } from "./call-state.ts";
 import { requireSupportedTarget } from "./precompile-limits.ts";
 
 const JUMPDEST = 0x5b;
+const GASPRICE = 0x3a;
 const CHAINID = 0x46;
 const DELEGATION_PREFIX = "0xef0100";
 
@@ -38,6 +39,7 @@ export interface Outcome {
   readonly output: Hex;
   /** The gas that was needed before refunds. */
   readonly gasUsed: bigint;
+  readonly hasReadGasPrice?: boolean;
 }
 
 export async function executeTransaction(
@@ -47,15 +49,19 @@ export async function executeTransaction(
 ): Promise<Outcome> {
   const { request, reader, baseFee } = context;
   const state = new CallState(reader);
-  const evm = await createMachine(context, fork, state);
+  const tippedPrice = baseFee + request.maxPriorityFeePerGas;
+  const gasPrice = selectMinimum(tippedPrice, request.maxFeePerGas);
+  let hasReadGasPrice = false;
+  const evm = await createMachine(context, fork, state, () => {
+    hasReadGasPrice = true;
+    return gasPrice;
+  });
   const [intrinsicGas, floorGas] = computeIntrinsicGas(request, evm);
   if (gasLimit < intrinsicGas || gasLimit < floorGas)
     return { failure: "intrinsic gas too low", output: "0x", gasUsed: gasLimit };
 
   const caller = createAddressFromString(request.from);
   const account = (await state.getAccount(caller)) ?? new Account();
-  const tippedPrice = baseFee + request.maxPriorityFeePerGas;
-  const gasPrice = selectMinimum(tippedPrice, request.maxFeePerGas);
   account.balance -= gasLimit * gasPrice;
   account.nonce++;
   await state.putAccount(caller, account);
@@ -80,10 +86,16 @@ export async function executeTransaction(
     failure: execResult.exceptionError?.error,
     output: toHex(execResult.returnValue),
     gasUsed: selectMaximum(gasUsed, floorGas),
+    hasReadGasPrice,
   };
 }
 
-async function createMachine(context: CallContext, fork: Fork, state: CallState): Promise<EVM> {
+async function createMachine(
+  context: CallContext,
+  fork: Fork,
+  state: CallState,
+  readGasPrice: () => bigint,
+): Promise<EVM> {
   const pauseExecution = (): Promise<void> => {
     context.requireTime();
     return context.timeSlice.yieldIfExpired();
@@ -103,6 +115,12 @@ async function createMachine(context: CallContext, fork: Fork, state: CallState)
     customOpcodes: [
       // Every loop passes a JUMPDEST.
       { opcode: JUMPDEST, opcodeName: "JUMPDEST", baseFee: 1, logicFunction: pauseExecution },
+      {
+        opcode: GASPRICE,
+        opcodeName: "GASPRICE",
+        baseFee: 2,
+        logicFunction: ({ stack }) => stack.push(readGasPrice()),
+      },
       {
         opcode: CHAINID,
         opcodeName: "CHAINID",
