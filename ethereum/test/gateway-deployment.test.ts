@@ -3,6 +3,7 @@ import { type TestContext, test } from "node:test";
 import { PelagicGateway } from "pelagic-contracts";
 import { type Address, encodeDeployData, type Hex, parseTransaction } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
+import { waitUntil } from "../../clients/test-support/helpers.ts";
 import { TestChain } from "../../clients/test-support/test-chain.ts";
 import { type Anvil, FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
 import { createFalseReply } from "../test-support/false-replies.ts";
@@ -14,6 +15,7 @@ import {
 } from "../test-support/provider.ts";
 import { ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
 
+/** anvil's `finalized` tag trails its head by 64 blocks, so it starts at the genesis block. */
 async function createFixture(context: TestContext) {
   const startChain = async (chainId: number) => {
     const anvil = await startAnvil(context, { "chain-id": chainId });
@@ -81,6 +83,41 @@ test("resends the source's gateway that is dropped while the destination's is pe
   const { source, destination, startDeployment } = await createFixture(context);
   interceptTransaction(destination.provider, 1, source.dropBlocks);
   await assertContracts(startDeployment(), source, destination);
+});
+
+test("waits for finality, and resends the creations that are dropped until then", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  const { client, provider } = destination;
+  await client.mine({ blocks: 65 });
+  const id = await client.snapshot();
+  const deployment = startDeployment();
+  const hasCreations = async () =>
+    (await client.getTransactionCount({ address: privateKeyToAddress(FUNDED_KEY) })) === 2;
+  await waitUntil(
+    "two reads of the tag",
+    () => provider.requests.filter(({ params }) => params?.[0] === "finalized").length >= 2,
+  );
+  await client.revert({ id });
+  await client.mine({ blocks: 3 });
+  await waitUntil("both creations", hasCreations);
+  assert.equal(deployment.standardOutput, "");
+  await waitUntil("the addresses", async () => {
+    await client.mine({ blocks: 8 });
+    return deployment.standardOutput !== "";
+  });
+  await assertContracts(deployment, source, destination);
+  assert.match(deployment.output, /warning: chain 31337/);
+  assert.doesNotMatch(deployment.output, /warning: chain 31338/);
+});
+
+test("prints no contract that a chain without a finalized block then drops", {
+  todo: "expected to fail: nothing tells when such a chain's block is final",
+}, async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  const deployment = startDeployment();
+  await deployment.waitForExitCode();
+  await destination.dropBlocks();
+  await assertContracts(deployment, source, destination);
 });
 
 test("fails if another transaction takes the nonce of a dropped creation", async (context) => {

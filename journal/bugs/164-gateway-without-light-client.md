@@ -8,6 +8,6 @@
   checked again at the end. The gateway's constructor refuses a light client without code.
 - **The same kind.** One false chain id became immutable in the other gateway. Each is now read twice. A receipt no longer ends a deployment.
 - **Rejected.** Waiting for the `finalized` tag: on a chain that mines on demand it never advances, and on a certified one it needs the Engine API.
-  So a creation that is dropped after the command's end, and that no pool keeps, is not noticed.
+  So a creation that is dropped after the command's end, and that no pool keeps, was not noticed. [That was fixed later](new-creation-dropped-after-deployment.md).
 - **Cost.** A few reads. The gateway's runtime code is unchanged, so deployed pairs stay.
 - **Tests.** `ethereum/test/gateway-deployment.test.ts`.

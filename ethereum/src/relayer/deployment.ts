@@ -4,6 +4,7 @@
  * A later contract may name an earlier one, whose address depends on its nonce. So a creation that
  * a reorganization drops is sent again with the same nonce, and no other transaction takes that.
  */
+import { setTimeout } from "node:timers/promises";
 import { encodeConstructorArguments, type TrustAnchor } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
 import {
@@ -24,6 +25,9 @@ import {
 
 const RETRY_COUNT = 9;
 const RETRY_DELAY_MS = 500;
+const FINALITY_POLL_INTERVAL_MS = 1000;
+/** A chain without a new block for this long, three of Ethereum's slots, mines only on demand. */
+const IDLE_TIMEOUT_MS = 36_000;
 
 export interface Chain {
   readonly rpc: PublicClient;
@@ -41,6 +45,8 @@ interface Creation {
 export class Deployment {
   readonly #chain: Chain;
   readonly #creations: Creation[] = [];
+  /** The last state that had every contract. */
+  #completeState: AccountState | undefined;
 
   constructor(chain: Chain) {
     this.#chain = chain;
@@ -66,6 +72,7 @@ export class Deployment {
       this.#chain.sender.applyOperation(async (state) => {
         const call = await this.#findMissingCreation(state);
         isComplete = call === undefined;
+        if (isComplete) this.#completeState = state;
         return call;
       });
     let failureCount = 0;
@@ -85,6 +92,32 @@ export class Deployment {
           return true;
         },
       });
+    }
+  }
+
+  /**
+   * Resends dropped creations until a finalized block has every contract. Returns false if the chain
+   * finalizes none by itself: it has no `finalized` block after its genesis, or mines only on demand.
+   */
+  async waitForFinality(): Promise<boolean> {
+    const { rpc } = this.#chain;
+    const readHeight = async (blockTag: "latest" | "finalized"): Promise<bigint> =>
+      (await retryRead(() => rpc.getBlock({ blockTag }))).number;
+    // Nodes agree on no error for a missing tag.
+    if ((await readHeight("finalized").catch(() => 0n)) === 0n) return false;
+    for (let [lastHeight, lastBlockMs] = [-1n, 0]; ;) {
+      const finalizedHeight = await readHeight("finalized");
+      const latestHeight = await readHeight("latest");
+      const { blockNumber, block } = this.#completeState as AccountState;
+      const isCanonical =
+        latestHeight >= blockNumber &&
+        (await retryRead(() => rpc.getBlock({ blockNumber }))).hash === block.blockHash;
+      if (!isCanonical) await this.completeCreations();
+      else if (finalizedHeight >= blockNumber) return true;
+      if (latestHeight !== lastHeight)
+        [lastHeight, lastBlockMs] = [latestHeight, performance.now()];
+      else if (performance.now() - lastBlockMs > IDLE_TIMEOUT_MS) return false;
+      await setTimeout(FINALITY_POLL_INTERVAL_MS);
     }
   }
 
@@ -134,4 +167,8 @@ export class Deployment {
   #computeAddress(nonce: number): Address {
     return getContractAddress({ from: this.#chain.sender.address, nonce: BigInt(nonce) });
   }
+}
+
+function retryRead<Value>(read: () => Promise<Value>): Promise<Value> {
+  return withRetry(read, { retryCount: RETRY_COUNT, delay: RETRY_DELAY_MS });
 }

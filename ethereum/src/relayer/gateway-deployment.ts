@@ -53,12 +53,27 @@ export async function deployGateways(
         `or another program uses ${from}. Use neither gateway, and repeat the command`,
     );
   }
-  // The source may have reorganized while the destination's gateway was pending.
-  await sourceDeployment.completeCreations();
-  return {
+  const addresses = {
     source_gateway: sourceGateway,
     destination_gateway: gateway,
     destination_light_client: destinationClient,
     ...(destination.anchor && { source_light_client: sourceClient }),
   };
+  console.error(`waiting for the finality of ${JSON.stringify(addresses).toLowerCase()}`);
+  const deployments = [
+    [sourceId, sourceDeployment],
+    [destinationId, destinationDeployment],
+  ] as const;
+  const finalities = await Promise.all(
+    deployments.map(([, deployment]) => deployment.waitForFinality()),
+  );
+  for (const [index, [chainId, deployment]] of deployments.entries()) {
+    if (finalities[index]) continue;
+    // It may have reorganized during the other chain's deployment.
+    await deployment.completeCreations();
+    console.error(
+      `warning: chain ${chainId} reports no finalized block with its contracts, so a reorganization can still remove them`,
+    );
+  }
+  return addresses;
 }
