@@ -98,3 +98,13 @@ test("returns each final log of its range once, through concurrent, failed and a
   assert.equal(await sendCall("eth_uninstallFilter", id), true);
   await assertRejects(pollFilter(), "filter_unknown", /filter not found/);
 });
+
+test("a filter of a restarted proxy returns the later events", {
+  todo: "expected to fail: only the former process knows which logs it has returned",
+}, async () => {
+  const id = await chain.createProvider().sendCall("eth_newFilter", { address });
+  await emitEvents([100]);
+  await chain.finalizeBlocks();
+  const logs = await chain.createProvider().sendCall("eth_getFilterChanges", id);
+  assert.deepEqual(listValues(logs), [101]);
+});
