@@ -12,6 +12,6 @@
 | Private or loopback ones if over two thirds of the committee's peer addresses are | chosen: a dishonest third can neither cause nor prevent it |
 
 **Cost.** Up to 32 lookups per changed list. A relay that cannot resolve the peer addresses of a private committee must list its validators with `--upstream`.
-In a committee that is private, a member can still name any private address. `validators-v1.json` gains an optional field; without it, only public candidates are used until an upstream has answered.
+In a committee that is private, a member can still name any private address. `validators-v1.json` gains an optional field; for a file without it, see `new-upgraded-relay-refuses-stored-validators.md`.
 
 **Tests.** `member_of_a_remote_committee_cannot_name_a_service_of_the_relays_host`, and those of `address_scope.rs`.

@@ -238,3 +238,20 @@ fn evicted_connection_gets_no_status() {
         assert_eq!(response, "", "a status would end an `EventSource` whose request is on its way");
     }
 }
+
+/// A validator keeps the default `max_excess_connections`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn full_validator_answers_a_monitor_whose_request_trails_many_connections() {
+    let origin = start_origin(|config| config.max_connections = 0);
+    let connect_socket = || TcpStream::connect(origin.server.get_local_address()).unwrap();
+    let (mut monitor, _idle_sockets) = (connect_socket(), [(); 100].map(|()| connect_socket()));
+    let mut response = String::new();
+    for socket in [&mut connect_socket(), &mut monitor] {
+        response.clear();
+        let _ = socket
+            .write_all(b"GET /healthz HTTP/1.1\r\n\r\n")
+            .and_then(|()| socket.read_to_string(&mut response));
+    }
+    assert!(response.starts_with("HTTP/1.1 200"), "known issue: the response is {response:?}");
+}

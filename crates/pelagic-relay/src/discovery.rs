@@ -54,8 +54,7 @@ struct Candidates {
     epoch: u64,
     urls: BTreeSet<String>,
     /// That of the committee. Releases up to 0.4.0 stored none.
-    #[serde(default)]
-    scope: Scope,
+    scope: Option<Scope>,
 }
 
 /// An upstream's last answer that was verified. The same one needs no further download of the epoch's document.
@@ -138,6 +137,15 @@ impl Discovery {
         }
     }
 
+    /// Gives a file without a scope that of its URLs, to which the release that wrote it has connected already.
+    /// Only a listed validator can supply the committee's scope, once the configured upstreams have left.
+    pub(crate) async fn initialize_scope(&self) {
+        let Candidates { urls, scope: None, .. } = self.candidates.lock().clone() else { return };
+        let scope =
+            resolve_committee_scope(urls.iter().map(|url| extract_socket_address(url)).collect()).await;
+        self.candidates.lock().scope = Some(scope.unwrap_or_default());
+    }
+
     /// Removes the discovered upstreams that have failed or are surplus. Returns a new one, if one is needed.
     pub(crate) fn update_upstreams(&self, store: &Store, now: Instant) -> Option<Arc<Upstream>> {
         let describe_upstream = |upstream: &Arc<Upstream>| {
@@ -166,7 +174,8 @@ impl Discovery {
         };
         let endpoint = fastrand::choice(Vec::from_iter(endpoints.filter(is_unused)))?;
         *self.last_addition_time.lock() = now;
-        Some(store.upstreams.add_upstream(endpoint.restrict_addresses(candidates.scope.get_filter()), true))
+        let filter = candidates.scope.unwrap_or_default().get_filter();
+        Some(store.upstreams.add_upstream(endpoint.restrict_addresses(filter), true))
     }
 
     /// Learns the client URLs that `upstream` knows, in each epoch and at intervals.
@@ -205,7 +214,7 @@ impl Discovery {
                 return;
             }
             candidates.add_urls(epoch, urls);
-            candidates.scope = scope.unwrap_or(candidates.scope);
+            candidates.scope = scope.or(candidates.scope);
             serde_json::to_vec(&*candidates).expect("strings and integers serialize")
         };
         // Two writers would share a temporary file.
@@ -219,6 +228,13 @@ impl Discovery {
             tracing::warn!(%error, "cannot store the discovered validators");
         }
     }
+}
+
+/// Returns the host of `url`, which has no path, with any port.
+fn extract_socket_address(url: &str) -> String {
+    let authority = url.rsplit('/').next().unwrap_or(url);
+    let has_port = authority.contains(':') && !authority.ends_with(']');
+    if has_port { authority.into() } else { format!("{authority}:0") }
 }
 
 /// Returns a sample of the URLs of `upstream` that members of the certified committee of `epoch` have signed,
@@ -258,6 +274,12 @@ async fn fetch_verified_urls(
     };
     let (urls, peer_addresses) = spawn_blocking(verify_urls).await.ok()??;
     let scope = resolve_committee_scope(peer_addresses).await;
+    if scope.is_none() {
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(epoch, "too few peer addresses resolve; discovery may refuse private validators");
+        });
+    }
     *last_listing = scope.map(|_| listing);
     Some((urls, scope))
 }
@@ -309,6 +331,25 @@ mod tests {
         for (epoch, urls, expected) in [(1, "abcd", "abcd"), (2, "a", "abcd"), (3, "abce", "abce")] {
             candidates.add_urls(epoch, list_urls(urls));
             assert_eq!(candidates.urls, BTreeSet::from_iter(list_urls(expected)));
+        }
+    }
+
+    #[tokio::test]
+    async fn stored_urls_decide_the_scope_only_of_a_file_without_one() {
+        use serde_json::json;
+
+        let directory = tempfile::tempdir().unwrap();
+        for (mut file, expected) in [
+            (json!({"urls": ["http://10.0.0.1:1", "https://10.0.0.2", "http://[fd00::1]"]}), Scope::Private),
+            (json!({"urls": ["http://127.0.0.1:1", "http://192.0.2.1", "http://192.0.2.2"]}), Scope::Public),
+            (json!({"urls": ["http://127.0.0.1:1"], "scope": "public"}), Scope::Public),
+            (json!({"urls": []}), Scope::Public),
+        ] {
+            file["epoch"] = 0.into();
+            std::fs::write(directory.path().join(CANDIDATES_FILE), file.to_string()).unwrap();
+            let discovery = Discovery::open(directory.path(), 1);
+            discovery.initialize_scope().await;
+            assert_eq!(discovery.candidates.lock().scope, Some(expected), "{file}");
         }
     }
 

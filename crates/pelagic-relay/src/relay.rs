@@ -89,6 +89,9 @@ impl Relay {
     /// Follows the upstreams and backfills the history until storage fails.
     pub async fn run(mut self) -> Result<Infallible, RelayError> {
         let demands = self.demands.take();
+        if let Some(discovery) = &self.discovery {
+            discovery.initialize_scope().await;
+        }
         let (store, claims) = (&self.store, &PageClaims::default());
         let run_upstream = |upstream| self.run_upstream(claims, upstream);
         let mut tasks: FuturesUnordered<_> =

@@ -27,6 +27,8 @@ const FORWARDED_FIELDS: [&str; 11] = [
 pub(crate) const MAX_STATUS_SIZE: usize = 12 << 20;
 /// Bounds the time by which an upstream can delay the alert for a stale relay. It covers two Ethereum epochs.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(900);
+/// Each validator estimates `genesis_time_ms` from the arrival of its own blocks, so honest values differ.
+const GENESIS_TOLERANCE_MS: u64 = 2000;
 /// The problem of a relay with no live upstream.
 pub(crate) const UPSTREAMS_LOST: &str = "upstreams_lost";
 /// The problem of a server that has not caught up.
@@ -127,13 +129,18 @@ pub(crate) fn select_status(
     let round_interval_ms = find_lower_median("round_interval_ms");
     let max_block_interval_ms = find_lower_median("max_block_interval_ms")
         .map(|value| value.min(MAX_BLOCK_INTERVAL.as_millis() as u64));
-    let schedules = Vec::from_iter(statuses.iter().filter_map(|status| {
+    let mut schedules = Vec::from_iter(statuses.iter().filter_map(|status| {
         Some((get_number(status, "genesis_time_ms")?, get_number(status, "round_interval_ms")))
     }));
-    let genesis_time_ms = schedules.iter().map(|(time_ms, _)| *time_ms).find(|time_ms| {
-        2 * schedules.iter().filter(|other| **other == (*time_ms, round_interval_ms)).count()
-            > schedules.len()
-    });
+    schedules.sort_unstable();
+    // The upper median, since only an early time can make the page report a stall.
+    let genesis_time_ms =
+        schedules.get(schedules.len() / 2).map(|(time_ms, _)| *time_ms).filter(|median_ms| {
+            let agreeing = schedules.iter().filter(|(time_ms, interval_ms)| {
+                time_ms.abs_diff(*median_ms) <= GENESIS_TOLERANCE_MS && *interval_ms == round_interval_ms
+            });
+            2 * agreeing.count() > schedules.len()
+        });
     let is_stalled =
         final_height_age > LIVENESS_TIMEOUT + Duration::from_millis(max_block_interval_ms.unwrap_or(0));
     let mut status = UpstreamStatus::clone(
@@ -178,6 +185,32 @@ mod tests {
                 let actual = select_status(statuses, Duration::ZERO).unwrap().forwarded_fields;
                 assert_eq!(Value::from(actual), expected, "{field} beside {honest_count} honest upstreams");
             }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn one_of_two_upstreams_cannot_shorten_the_block_interval() {
+        let statuses = [0, 384_000]
+            .map(|interval_ms| Arc::new(UpstreamStatus::new(&json!({"max_block_interval_ms": interval_ms}))));
+        let status = select_status(statuses.into_iter(), Duration::ZERO).unwrap();
+        assert_eq!(status.get_max_block_interval(), Duration::from_secs(384), "known issue");
+    }
+
+    #[test]
+    fn forwards_the_median_of_genesis_estimates_that_nearly_agree() {
+        for (estimates_ms, expected) in [
+            (&[7013, 7004][..], Some(7013)),
+            (&[7023, 7004, 7013], Some(7013)),
+            (&[0, 7004, 7013], Some(7004)),
+            (&[u64::MAX, 7004, 7013], Some(7013)),
+            (&[u64::MAX, 7004], None),
+        ] {
+            let statuses = estimates_ms.iter().map(|time_ms| {
+                Arc::new(UpstreamStatus::new(&json!({"genesis_time_ms": time_ms, "round_interval_ms": 500})))
+            });
+            let fields = select_status(statuses, Duration::ZERO).unwrap().forwarded_fields;
+            assert_eq!(fields.get("genesis_time_ms").and_then(Value::as_u64), expected, "{estimates_ms:?}");
         }
     }
 }

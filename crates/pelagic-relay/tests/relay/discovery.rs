@@ -171,3 +171,15 @@ fn member_of_a_remote_committee_cannot_name_a_service_of_the_relays_host() {
         assert_eq!(request_count.load(Ordering::Relaxed), 0);
     }
 }
+
+#[test]
+fn follows_the_loopback_validators_that_release_0_4_has_stored() {
+    let (validator, stopped, directory) =
+        (start_origin(3), start_counting_server().0, TempDir::new().unwrap());
+    let candidates = json!({"epoch": 0, "urls": [validator.url]});
+    std::fs::write(directory.path().join("validators-v1.json"), candidates.to_string()).unwrap();
+    let options = build_options(directory.path(), &[&stopped.url]);
+    let relay =
+        RunningRelay::start_with(&RelayOptions { discover_validators: NonZeroUsize::new(1), ..options });
+    wait_until(|| relay.fetch_latest_height() == 3);
+}
