@@ -12,7 +12,7 @@ record. Three paths consulted neither, and each file was a single copy ([156](..
 | Compare with `digests-v1.bin`, which outlasts a record; an entry with 4 of 8 equal bytes counts as damaged | Built. It tolerated flipped bits, but `copy_resumes_after_a_crash_at_any_write` failed at once: a power loss can fill a block with garbage, which then refused its heights forever. |
 | **The same, with a checksum in each entry** | Chosen. 5 bytes of the hash stay, and 3 become a CRC. Only a seal, with its variants, overrules a damaged entry. So either one can be lost. At first any valid certificate did, which would have exposed every height that 0.4.0 had pruned. |
 
-The first 5 bytes are those of 0.4.0, so the file needs no migration, and a read adds the checksums. The entry of a height that 0.4.0 has pruned counts as damaged until that is fetched again, so it can still change if its seal is replaced by another, or its variants are deleted.
+The first 5 bytes are those of 0.4.0, so the file needs no migration, and a read adds the checksums. The entry of a height that 0.4.0 has pruned has no checksum, so its sector [decides](../bugs/new-sealed-height-changes-bytes-again.md) whether it is damaged.
 The comparison made the copy by ranges simpler: it verifies signatures, with or without a seal. Only the height that differs gets a 503, and no longer its chunk.
 
 An unsealed height is not compared. A power loss can keep the digest of a record that was never served, and a stream must not wait for that variant.
@@ -25,8 +25,8 @@ under the stored seal.
 That cannot be unconditional. A variant may be left on no disk, and a hole in the last two epochs keeps a validator unready. The repair ends after eight *refusals* of the chunk.
 The usual limit of eight attempts would let a partition change the bytes. Counting only while peers answer probes was rejected, since the protocol must work without probes.
 
-Two cases remain, and each needs a corrupt record at a height with variants: the peers refuse the chunk, or a `history_sources` server with another seal answers first.
-A start also fetches a hole in the newest epoch forward, by signatures; that epoch has a seal only at its boundary, or if it has several segments.
+The first fix left three cases: the peers refuse the chunk, a `history_sources` server with another seal answers first, and a start fetches a hole in the newest epoch
+forward, by signatures. A [second fix](../bugs/new-sealed-height-changes-bytes-again.md) closed the second, and narrowed the others.
 
 ## Epochs of several segments, and a long copy
 

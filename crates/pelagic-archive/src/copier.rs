@@ -112,18 +112,27 @@ impl Copier {
 
     /// Copies `segment` under the first seal whose chunks are served, and stores that seal. Without one, it copies what the
     /// unsealed manifests list, and succeeds only if that is the longest of all manifests.
+    ///
+    /// A stored seal identifies the served bytes, so it is never replaced. Another one then counts as an unsealed manifest.
     pub async fn copy_segment(&self, segment: u64, scope: Scope) -> Result<(), CopyError> {
         let history = self.history.clone();
         let stored = run_blocking(move || history.read_seal(segment)).await?.map(SealedOrUnsealed::Sealed);
         let (mut sources, mut failures) = (self.sources.rank_sources(), Vec::new());
         let (mut next, mut seen) = (stored.clone(), Vec::new());
+        let is_adoptable = |manifest: &SealedOrUnsealed| {
+            manifest.get_trust() == ChunkTrust::Seal
+                && stored.as_ref().is_none_or(|stored| stored == manifest)
+        };
         loop {
             if let Some(manifest) = next.filter(|manifest| !seen.contains(manifest)) {
                 if let SealedOrUnsealed::Sealed(seal) = &manifest
-                    && collect_failures(self.copy_chunks(&manifest, scope).await, &mut failures)?
+                    && is_adoptable(&manifest)
+                    && collect_failures(
+                        self.copy_chunks(&manifest, scope, ChunkTrust::Seal).await,
+                        &mut failures,
+                    )?
                 {
-                    let (history, seal, is_new) =
-                        (self.history.clone(), seal.clone(), stored != Some(manifest));
+                    let (history, seal, is_new) = (self.history.clone(), seal.clone(), stored.is_none());
                     let result =
                         run_blocking(move || if is_new { seal.write_to(&*history) } else { Ok(()) }).await;
                     return Ok(result.map_err(HistoryError::from)?);
@@ -137,11 +146,12 @@ impl Copier {
         }
         // A source can shorten an unsealed manifest.
         seen.sort_by_key(|manifest| std::cmp::Reverse(*manifest.get_heights().end()));
-        let is_usable = |manifest: &&SealedOrUnsealed| {
-            manifest.get_trust() == ChunkTrust::Signatures && scope == Scope::AllChunks
-        };
+        let is_usable = |manifest: &&SealedOrUnsealed| !is_adoptable(manifest) && scope == Scope::AllChunks;
         for manifest in seen.iter().filter(is_usable) {
-            if collect_failures(self.copy_chunks(manifest, scope).await, &mut failures)? {
+            if collect_failures(
+                self.copy_chunks(manifest, scope, ChunkTrust::Signatures).await,
+                &mut failures,
+            )? {
                 if manifest.get_heights() == seen[0].get_heights() {
                     return Ok(());
                 }
@@ -229,13 +239,20 @@ impl Copier {
         None
     }
 
-    async fn copy_chunks(&self, manifest: &SealedOrUnsealed, scope: Scope) -> Result<(), CopyError> {
+    async fn copy_chunks(
+        &self,
+        manifest: &SealedOrUnsealed,
+        scope: Scope,
+        trust: ChunkTrust,
+    ) -> Result<(), CopyError> {
         let stored = RangeInclusiveSet::from_iter(self.history.get_ranges());
-        let is_in_scope =
-            |heights: RangeInclusive<u64>| scope == Scope::AllChunks || stored.overlaps(&heights);
+        let is_in_scope = |heights: RangeInclusive<u64>| match (scope, trust == manifest.get_trust()) {
+            (Scope::StoredChunks, _) => stored.overlaps(&heights),
+            (Scope::AllChunks, is_own_trust) => is_own_trust || stored.gaps(&heights).next().is_some(),
+        };
         let chunks =
             Vec::from_iter(manifest.iterate_chunks().filter(|chunk| is_in_scope(chunk.get_heights())));
-        let copy_chunk = |chunk| self.copy_chunk(chunk, manifest.get_trust());
+        let copy_chunk = |chunk| self.copy_chunk(chunk, trust);
         stream::iter(chunks).map(Ok).try_for_each_concurrent(self.concurrent_count, copy_chunk).await
     }
 }

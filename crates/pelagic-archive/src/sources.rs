@@ -44,20 +44,20 @@ impl Drop for InFlight<'_> {
 
 /// Requests `path` from one of `sources` after another, and yields each response as it arrives.
 ///
-/// A request waits for the earlier ones for twice as long as its source has recently needed. So a slow link of the caller,
-/// which slows every source, does not multiply the downloads.
+/// A request waits for the earlier ones for twice as long as its source has recently needed.
 pub(crate) fn fetch_hedged(
     sources: Vec<Arc<TrackedSource>>,
     path: &str,
 ) -> impl Stream<Item = (Arc<TrackedSource>, Result<Bytes, SourceError>)> {
-    let create_attempt = |source: Arc<TrackedSource>| {
-        let delay = MIN_HEDGE_DELAY.max(source.get_longest_duration() * 2);
-        (delay, async move {
+    let add_delay =
+        |source: Arc<TrackedSource>| (MIN_HEDGE_DELAY.max(source.get_longest_duration() * 2), source);
+    hedge_attempts(
+        sources.into_iter().map(add_delay).collect(),
+        move |source: Arc<TrackedSource>| async move {
             let result = source.fetch_file(path).await;
             (source, result)
-        })
-    };
-    hedge_attempts(sources.into_iter().map(create_attempt).collect())
+        },
+    )
 }
 
 impl TrackedSource {

@@ -1,9 +1,11 @@
 //! Exports and copies, with lying sources and crashes.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -13,6 +15,7 @@ use pelagic_archive::{
 use pelagic_certificate::FinalCertificate;
 use pelagic_files::Disk;
 use pelagic_history::{History, HistoryError};
+use pelagic_segment::ChunkTrust;
 use pelagic_simulated_disk::{Crash, SimulatedDisk};
 use pelagic_test_support::{MockResponse, MockServer, TestChain, encode_certificates};
 use rangemap::RangeInclusiveSet;
@@ -417,4 +420,96 @@ fn pruned_variant_survives_a_kill_at_any_write_and_a_later_power_loss() {
             );
         }
     }
+}
+
+#[test]
+fn export_repairs_the_height_count_of_an_unsealed_manifest() {
+    let export = create_export(&CERTIFICATES[..LAST_HEIGHT as usize - 1], &CHAIN);
+    let path = locate_file(&export, 2, "manifest");
+    let expected = fs::read(&path).unwrap();
+    for offset in [11, 12] {
+        flip_bit(&path, offset);
+        let summary = export_certificates(&CERTIFICATES[..LAST_HEIGHT as usize - 1], &CHAIN, export.path());
+        assert_eq!((summary.unsealed_count, summary.missing), (4, [].into()), "byte {offset}");
+        assert_eq!(fs::read(&path).unwrap(), expected, "byte {offset}");
+    }
+}
+
+#[test]
+fn source_with_another_seal_fills_holes_and_replaces_no_stored_seal() {
+    let chain = TestChain::new(1, 4).with_epoch_length(20);
+    let mut certificates = chain.sign_range(1..=20);
+    let history = Arc::new(create_history(&certificates, &chain));
+    let expected = history.read_seal(0).unwrap();
+    history.prune_heights(&[5..=6]).unwrap();
+    certificates[4] = chain.sign_variant(5);
+    let export = create_export(&certificates, &chain);
+    run_future(create_copier(&history, list_sources(&[&export])).copy_segment(0, Scope::AllChunks)).unwrap();
+    assert_eq!(history.get_ranges(), [1..=4, 6..=20]);
+    assert!(history.read_seal(0).unwrap() == expected, "the stored seal was replaced");
+}
+
+/// Returns the URL of a proxy of `server`. The responses of all proxies with one `sent_size` share at most 60 kB/s.
+fn start_slow_proxy(server: &MockServer, sent_size: Arc<Mutex<usize>>) -> String {
+    let (listener, address) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), server.url.trim_start_matches("http://").to_owned());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().map(Result::unwrap) {
+            let (mut upstream, sent_size) = (TcpStream::connect(&address).unwrap(), sent_size.clone());
+            let [mut request_reader, mut request_writer] =
+                [&client, &upstream].map(|stream| stream.try_clone().unwrap());
+            std::thread::spawn(move || {
+                let _ = std::io::copy(&mut request_reader, &mut request_writer);
+                request_reader.shutdown(Shutdown::Both)
+            });
+            std::thread::spawn(move || {
+                let mut buffer = [0; 1200];
+                while let Ok(size @ 1..) = upstream.read(&mut buffer)
+                    && client.write_all(&buffer[..size]).is_ok()
+                {
+                    let mut link = sent_size.lock().unwrap();
+                    *link += size;
+                    std::thread::sleep(Duration::from_millis(20));
+                    drop(link);
+                    // The lock is not fair.
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
+        }
+    });
+    url
+}
+
+#[test]
+fn sources_behind_one_slow_link_send_a_chunk_about_once() {
+    let (seal, bytes) = (
+        CHAIN.seal_certificates(&CERTIFICATES[..EPOCH_LENGTH as usize]),
+        encode_certificates(&CERTIFICATES[..1024]),
+    );
+    let (chunk_size, sent_size) = (bytes.len(), Arc::<Mutex<usize>>::default());
+    let server = MockServer::start(move |_| MockResponse::from_body(bytes.clone()));
+    let sources = (0..6).map(|_| start_slow_proxy(&server, sent_size.clone()).parse().unwrap());
+    let copier = create_copier(&Arc::new(create_history(&[], &CHAIN)), sources.collect());
+    run_future(copier.copy_chunk(seal.find_chunk(1).unwrap(), ChunkTrust::Seal)).unwrap();
+    let sent_size = *sent_size.lock().unwrap();
+    assert!(sent_size < 3 * chunk_size, "{sent_size} bytes were sent for a chunk of {chunk_size}");
+}
+
+#[test]
+fn source_that_needs_seconds_outlasts_slower_ones_before_and_after_it() {
+    let (seal, bytes) = (
+        CHAIN.seal_certificates(&CERTIFICATES[..EPOCH_LENGTH as usize]),
+        encode_certificates(&CERTIFICATES[..1024]),
+    );
+    let servers = [200, 200, 10_000, 200, 200].map(|part_size| {
+        let bytes = bytes.clone();
+        MockServer::start(move |_| {
+            MockResponse::from_body(bytes.clone()).send_in_parts(part_size, Duration::from_millis(100))
+        })
+    });
+    let sources = servers.iter().map(|server| server.url.parse().unwrap());
+    let copier = create_copier(&Arc::new(create_history(&[], &CHAIN)), sources.collect());
+    let copy_chunk = copier.copy_chunk(seal.find_chunk(1).unwrap(), ChunkTrust::Seal);
+    run_future(async { tokio::time::timeout(Duration::from_secs(30), copy_chunk).await }).unwrap().unwrap();
 }

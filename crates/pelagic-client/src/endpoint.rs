@@ -297,6 +297,7 @@ async fn read_part(body: &mut Incoming, bytes: &mut Vec<u8>, limit: usize) -> Re
         if bytes.len() + data.len() > limit {
             return Err(EndpointError::TooLarge { limit });
         }
+        crate::download_meter::record_received_size(data.len());
         bytes.extend_from_slice(&data);
     }
     Ok(true)

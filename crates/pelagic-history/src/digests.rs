@@ -22,6 +22,8 @@ const FILE_NAME: &str = "digests-v1.bin";
 /// The entry of a height whose record had a valid checksum and an invalid signature.
 const REJECTED: Digest = [0xff; 8];
 const HASH_SIZE: usize = 5;
+/// The unit in which a power loss or a disk replaces data by garbage.
+const SECTOR_SIZE: u64 = 512;
 
 pub(crate) struct DigestFile {
     file: DiskFile,
@@ -91,7 +93,8 @@ impl DigestFile {
         certificates: &[FinalCertificate],
         trust: ChunkTrust,
     ) -> Result<Vec<u64>, HistoryError> {
-        let entries = self.read_entries(certificates[0].body.height, certificates.len())?;
+        let mut entries = self.read_entries(certificates[0].body.height, certificates.len())?;
+        self.convert_legacy_variants(certificates, &mut entries)?;
         let is_changed = |(certificate, entry): &(&FinalCertificate, Digest)| {
             let height = certificate.body.height;
             ![Digest::default(), REJECTED].contains(entry)
@@ -104,6 +107,35 @@ impl DigestFile {
             .filter(is_changed)
             .map(|(certificate, _)| certificate.body.height)
             .collect())
+    }
+
+    /// Adds the checksum to each of `entries` that release 0.4.0 has written for another variant of its certificate. Such an
+    /// entry is no garbage, since another of its sector matches, and has no flipped bit, since at most two bytes match.
+    fn convert_legacy_variants(
+        &self,
+        certificates: &[FinalCertificate],
+        entries: &mut [Digest],
+    ) -> Result<(), HistoryError> {
+        let mut legacy = Vec::new();
+        for (certificate, entry) in certificates.iter().zip(entries) {
+            let height = certificate.body.height;
+            if ![Digest::default(), REJECTED, add_checksum(height, *entry)].contains(entry) {
+                let hash = compute_sha256(&certificate.encode());
+                let equal_count =
+                    entry.iter().zip(hash).filter(|(stored, expected)| *stored == expected).count();
+                legacy.push((height, equal_count, entry));
+            }
+        }
+        let compute_sector = |height| self.compute_offset(height) / SECTOR_SIZE;
+        for sector in legacy.chunk_by_mut(|lower, upper| compute_sector(lower.0) == compute_sector(upper.0)) {
+            if sector.iter().any(|(_, equal_count, _)| *equal_count == size_of::<Digest>()) {
+                for (height, _, entry) in sector.iter_mut().filter(|(_, equal_count, _)| *equal_count <= 2) {
+                    **entry = add_checksum(*height, **entry);
+                    self.write_entries(*height, &[**entry])?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn sync_data(&self) -> Result<(), HistoryError> {

@@ -102,13 +102,22 @@ impl History {
         self.get_writer()?.insert_certificates(certificates)
     }
 
-    /// Like [`Self::insert`], but skips each certificate of a sealed or pruned height that has had other bytes (H7).
-    /// With [`ChunkTrust::Seal`], `certificates` are of one chunk.
+    /// Inserts the result of [`Self::select_unchanged`].
     pub fn insert_unchanged(
+        &self,
+        certificates: Vec<FinalCertificate>,
+        trust: ChunkTrust,
+    ) -> Result<(), HistoryError> {
+        self.insert(&self.select_unchanged(certificates, trust)?)
+    }
+
+    /// Returns the `certificates` of missing heights, except each of a sealed or pruned one that has had other bytes (H7).
+    /// With [`ChunkTrust::Seal`], they are of one chunk.
+    pub fn select_unchanged(
         &self,
         mut certificates: Vec<FinalCertificate>,
         trust: ChunkTrust,
-    ) -> Result<(), HistoryError> {
+    ) -> Result<Vec<FinalCertificate>, HistoryError> {
         let (writer, layout) = (self.get_writer()?, self.get_segment_layout());
         let is_immutable = |height: u64| {
             height < self.get_first_retained_height()
@@ -140,7 +149,7 @@ impl History {
             );
             certificates.retain(|certificate| !changed.contains(&certificate.body.height));
         }
-        writer.insert_certificates(&certificates)
+        Ok(certificates)
     }
 
     /// Makes every inserted height durable. It does no I/O if they already are.

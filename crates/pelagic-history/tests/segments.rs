@@ -171,3 +171,25 @@ fn audit_ignores_damage_only_below_the_last_writers_first_retained_height() {
     drop(open_history());
     assert_eq!(find_damage(), [150..=151]);
 }
+
+#[test]
+fn height_that_release_0_4_0_has_pruned_keeps_its_bytes_under_another_seal() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    let (served, history) = (chain.sign_range(1..=100), History::open(&directory, &chain.anchor).unwrap());
+    history.raise_first_retained_height(101).unwrap();
+    let hashes =
+        served.iter().flat_map(|certificate| compute_sha256(&certificate.encode()).into_iter().take(8));
+    let mut digests = Vec::from_iter(hashes);
+    digests[9 * 8] ^= 1;
+    digests[512..].fill(0x5a);
+    fs::write(directory.path().join("digests-v1.bin"), digests).unwrap();
+    let mut sealed = served.clone();
+    sealed[49] = chain.sign_variant(50);
+    // The second insertion finds no entry of 0.4.0 beside that of height 50.
+    for _ in 0..2 {
+        history.insert_unchanged(sealed.clone(), ChunkTrust::Seal).unwrap();
+        assert_eq!(history.get_ranges(), [1..=49, 51..=100]);
+    }
+    history.insert_unchanged(served, ChunkTrust::Signatures).unwrap();
+    assert_eq!(history.get_ranges(), [1..=100]);
+}

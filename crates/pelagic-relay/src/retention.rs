@@ -206,13 +206,8 @@ impl Retention {
                 Err(_) => None,
             }
         };
-        let mut heights = pin!(hedge_attempts(
-            archive
-                .upstreams
-                .iterate_usable()
-                .map(|upstream| (UPSTREAM_DELAY, locate_round(upstream)))
-                .collect()
-        ));
+        let upstreams = archive.upstreams.iterate_usable().map(|upstream| (UPSTREAM_DELAY, upstream));
+        let mut heights = pin!(hedge_attempts(upstreams.collect(), locate_round));
         while let Some(height) = heights.next().await {
             let (history, first_height) =
                 (archive.history.clone(), archive.history.get_anchor().get_first_height());
@@ -240,14 +235,13 @@ impl Retention {
 
 /// Fetches the chunk of `heights` by its hash, and otherwise by their signatures from one upstream after another.
 async fn fetch_chunk(archive: &Archive<'_>, heights: &RangeInclusive<u64>) -> Result<(), HistoryError> {
-    let mut attempts = vec![(Duration::ZERO, fetch_sealed_chunk(archive, heights).left_future())];
-    let delays = std::iter::once(RANGE_DELAY).chain(std::iter::repeat(UPSTREAM_DELAY));
-    let ranges = archive
-        .upstreams
-        .iterate_usable()
-        .map(|upstream| fetch_chunk_by_range(archive, upstream, heights).right_future());
-    attempts.extend(delays.zip(ranges));
-    let mut results = pin!(hedge_attempts(attempts));
+    let delays = [Duration::ZERO, RANGE_DELAY].into_iter().chain(std::iter::repeat(UPSTREAM_DELAY));
+    let upstreams = std::iter::once(None).chain(archive.upstreams.iterate_usable().map(Some));
+    let run_attempt = |upstream: Option<Arc<Upstream>>| match upstream {
+        None => fetch_sealed_chunk(archive, heights).left_future(),
+        Some(upstream) => fetch_chunk_by_range(archive, upstream, heights).right_future(),
+    };
+    let mut results = pin!(hedge_attempts(delays.zip(upstreams).collect(), run_attempt));
     while let Some(result) = results.next().await {
         if let Err(CopyError::Storage(error)) = result {
             return Err(error);
@@ -288,10 +282,25 @@ async fn fetch_chunk_by_range(
 ) -> Result<(), CopyError> {
     let mut bytes = Vec::new();
     for from in heights.clone().step_by(PAGE_SIZE) {
-        let page = upstream.client.get_range(from, (from..=*heights.end()).take(PAGE_SIZE).count()).await;
-        let Ok(certificates) = page else { return Ok(()) };
-        bytes.extend(certificates.iter().flat_map(|certificate| certificate.encode()));
+        let limit = (from..=*heights.end()).take(PAGE_SIZE).count();
+        let path = format!("/v1/certificates.bin?from={from}&limit={limit}");
+        let Ok(page) = upstream.endpoint.download_body(&path, "*/*", REQUEST_TIMEOUT).await else {
+            return Ok(());
+        };
+        bytes.extend_from_slice(&page);
     }
-    let chunk = Chunk::from_bytes(*heights.start(), heights.clone().count(), &bytes);
-    archive.segments.copier.insert_chunk(chunk, bytes.into(), ChunkTrust::Signatures).await.map(drop)
+    let (history, heights) = (archive.history.clone(), heights.clone());
+    let sealed = find_sealed_chunk(history.clone(), *heights.start()).await?;
+    // Only a seal overrules a corrupt digest.
+    let select_proof = move || {
+        let restored = sealed.map(|chunk| chunk.restore_bytes(&*history, bytes.clone())).transpose()?;
+        Ok::<_, HistoryError>(match sealed.zip(restored.flatten()) {
+            Some((chunk, restored)) => (chunk, restored, ChunkTrust::Seal),
+            None => {
+                (Chunk::from_bytes(*heights.start(), heights.count(), &bytes), bytes, ChunkTrust::Signatures)
+            }
+        })
+    };
+    let (chunk, bytes, trust) = access_disk(select_proof).await.expect("the read does not panic")?;
+    archive.segments.copier.insert_chunk(chunk, bytes.into(), trust).await.map(drop)
 }

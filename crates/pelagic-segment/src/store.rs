@@ -63,6 +63,23 @@ pub fn read_records(store: &dyn SegmentStore, heights: RangeInclusive<u64>) -> i
     Ok((count == expected_count).then_some(bytes))
 }
 
+/// Like [`read_records`], but with zeros for up to `max_hole_count` missing ones. The records have one size.
+pub fn read_padded_records(
+    store: &dyn SegmentStore,
+    heights: RangeInclusive<u64>,
+    max_hole_count: usize,
+) -> io::Result<Option<Vec<u8>>> {
+    if max_hole_count == 0 {
+        return read_records(store, heights);
+    }
+    let records = read_sparse_records(store, heights.clone())?;
+    let padding = records.values().next().map(|record| vec![0; record.len()]);
+    let padding = padding.filter(|_| heights.clone().count() <= records.len() + max_hole_count);
+    Ok(padding.map(|padding| {
+        heights.flat_map(|height| records.get(&height).unwrap_or(&padding)).copied().collect()
+    }))
+}
+
 /// Returns the stored records among `heights`.
 pub(crate) fn read_sparse_records(
     store: &dyn SegmentStore,

@@ -78,10 +78,22 @@ impl<'a> Output<'a> {
         Ok(segments)
     }
 
-    /// Returns the manifest of `segment`, unless it is missing, malformed or wrongly signed.
+    /// Returns the manifest of `segment`, unless it is missing, malformed, wrongly signed, or contradicts its last chunk.
     pub(super) fn read_manifest(&self, segment: u64) -> Result<Option<SealedOrUnsealed>, FileError> {
         let bytes = self.read_file(&format_manifest_path(segment))?;
-        Ok(bytes.and_then(|bytes| SealedOrUnsealed::verify_encoding(self.anchor, segment, &bytes).ok()))
+        let manifest =
+            bytes.and_then(|bytes| SealedOrUnsealed::verify_encoding(self.anchor, segment, &bytes).ok());
+        // No hash covers the height count of an unsealed one.
+        if let Some(SealedOrUnsealed::Unsealed(unsealed)) = &manifest
+            && let Some(chunk @ Chunk { first_height, height_count, hash }) =
+                unsealed.iterate_chunks().next_back()
+            && let path = chunk.format_path(&SegmentLayout::from_anchor(self.anchor))
+            && ![0, height_count]
+                .contains(&self.read_certificates(&ChunkFile { path, first_height, hash })?.len())
+        {
+            return Ok(None);
+        }
+        Ok(manifest)
     }
 
     /// Deletes the unlisted chunks of `segment` that are corrupt, or that `current` makes redundant (X2). Returns the

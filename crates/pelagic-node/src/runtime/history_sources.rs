@@ -37,8 +37,10 @@ pub(crate) async fn copy_from_sources(
             continue;
         }
         let (sink_driver, layout) = (driver.clone(), history.get_segment_layout());
-        let deliver_chunk = move |certificates, _| {
-            sink_driver.deliver_input(Input::VerifiedChunk(certificates));
+        let sink_history = history.clone();
+        let deliver_chunk = move |certificates, trust| {
+            sink_driver
+                .deliver_input(Input::VerifiedChunk(sink_history.select_unchanged(certificates, trust)?));
             Ok(())
         };
         let copier = Copier::new(history.clone(), Arc::new(deliver_chunk), CONCURRENT_CHUNK_COUNT);

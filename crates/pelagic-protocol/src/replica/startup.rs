@@ -10,15 +10,18 @@ use pelagic_safety::finality::{Blocks, Ledger};
 use pelagic_safety::migration::{convert_records, erase_legacy_keys};
 use pelagic_types::bytes::Bytes;
 use pelagic_types::evidence::CONFLICT_PREFIX;
-use pelagic_types::genesis::Genesis;
+use pelagic_types::genesis::{Genesis, Schedule};
+use pelagic_types::height_limits::HeightLimits;
 use pelagic_types::identifiers::{ControlLogId, Height, Position};
 use pelagic_types::record::Record;
 use pelagic_types::store::{SecretStore, Store};
+use rangemap::RangeInclusiveSet;
 
 use super::Replica;
 use crate::ceremony::reconfiguration::ControlLog;
 use crate::context::RootContext;
 use crate::io::{Effect, StartError, Startup};
+use crate::segments::list_sealed_segments;
 use crate::sync::Objects;
 
 const KEY_MISMATCH: StartError = StartError::AnchorMismatch { field: "group_public_key" };
@@ -75,6 +78,32 @@ fn trim_corrupt_ends(
     Ok(intact_ranges)
 }
 
+/// A sealed hole between two of `intact_ranges` counts as lost after the start. The final height then passes it, and the
+/// copier restores its bytes (G3).
+fn restore_ledger(
+    schedule: Schedule,
+    limits: HeightLimits,
+    intact_ranges: &[RangeInclusive<u64>],
+    store: &dyn Store,
+) -> io::Result<Ledger> {
+    let (layout, sealed) = (schedule.get_segment_layout(), list_sealed_segments(store)?);
+    let ends =
+        std::iter::once(schedule.first_height - 1).chain(intact_ranges.iter().map(|range| *range.end()));
+    let holes = ends.zip(intact_ranges).map(|(end, upper)| end + 1..=upper.start() - 1);
+    let is_sealed = |hole: &RangeInclusive<u64>| {
+        sealed
+            .gaps(&(layout.compute_segment(*hole.start())..=layout.compute_segment(*hole.end())))
+            .next()
+            .is_none()
+    };
+    let holes = RangeInclusiveSet::from_iter(holes.filter(|hole| !hole.is_empty() && is_sealed(hole)));
+    let ranges = &RangeInclusiveSet::from_iter(intact_ranges.iter().cloned()) | &holes;
+    let mut ledger = Ledger::new(schedule, limits, &Vec::from_iter(ranges));
+    holes.iter().for_each(|hole| ledger.add_missing(hole.clone()));
+    ledger.set_sealed_heights(holes);
+    Ok(ledger)
+}
+
 /// Returns the replica, and whether this validator has been a member.
 pub(crate) fn restore_replica(
     context: &mut RootContext,
@@ -93,7 +122,7 @@ pub(crate) fn restore_replica(
     convert_records(&mut records);
     erase_legacy_keys(store)?;
     let intact_ranges = trim_corrupt_ends(&history_ranges, store)?;
-    let mut ledger = Ledger::new(schedule, context.height_limits, &intact_ranges);
+    let mut ledger = restore_ledger(schedule, context.height_limits, &intact_ranges, store)?;
     let mut oldest_log = ControlLogId::GENESIS;
     if let Some(anchor) = anchor {
         check_anchor(&genesis, &anchor)?;

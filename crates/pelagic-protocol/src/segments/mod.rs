@@ -55,16 +55,21 @@ pub(crate) struct Segments {
     tallies: Tallies,
 }
 
+/// Returns the segments of which `store` has a seal, intact or not.
+pub(crate) fn list_sealed_segments(store: &dyn Store) -> io::Result<RangeInclusiveSet<u64>> {
+    let names = store.list_blobs(SegmentFile::SEAL_PREFIX)?;
+    let sealed = names.iter().filter_map(|name| match SegmentFile::parse_name(name)? {
+        SegmentFile::Seal { segment } => Some(segment..=segment),
+        SegmentFile::Variants { .. } => None,
+    });
+    Ok(sealed.collect())
+}
+
 impl Segments {
     pub fn read_from(context: &Context, store: &dyn Store) -> io::Result<Self> {
-        let names = store.list_blobs(SegmentFile::SEAL_PREFIX)?;
-        let sealed = names.iter().filter_map(|name| match SegmentFile::parse_name(name)? {
-            SegmentFile::Seal { segment } => Some(segment..=segment),
-            SegmentFile::Variants { .. } => None,
-        });
         Ok(Self {
             layout: context.genesis.schedule.get_segment_layout(),
-            sealed: sealed.collect(),
+            sealed: list_sealed_segments(store)?,
             start_times: BTreeMap::new(),
             selection: Selection::default(),
             copier: Copier::default(),

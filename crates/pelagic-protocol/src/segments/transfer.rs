@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor, compute_final_size};
 use pelagic_segment::{
     CheckedChunk, Chunk, ChunkError, ChunkTrust, Fingerprints, Manifest, SegmentFile, SegmentStore,
-    apply_difference, compute_fingerprints, read_records,
+    apply_difference, compute_fingerprints, read_padded_records,
 };
 use pelagic_types::bytes::Bytes;
 use pelagic_types::identifiers::{Height, PeerId};
@@ -22,6 +22,9 @@ use crate::sync::{Download, Downloader, Priority, Progress};
 
 /// A difference is expected to have the size of its chunk divided by this.
 const DIFFERENCE_SIZE_DIVISOR: usize = 16;
+/// A repair requests a difference while at most the height count of its chunk divided by this is missing. A peer with a low
+/// upload rate refuses a whole chunk.
+const HOLE_COUNT_DIVISOR: usize = 4;
 /// After this many unanswered attempts, no peer may hold a chunk.
 const MAX_ATTEMPT_COUNT: u32 = 8;
 
@@ -131,10 +134,11 @@ impl Transfer {
         downloader: &mut Downloader,
         window: &mut DownloadWindow,
     ) -> bool {
+        let is_repair = self.trust == ChunkTrust::Seal && self.source == context.own_peer;
         if self.absent.len() <= window.chunk_count && !self.is_comparing && !self.uncompared.is_empty() {
             let chunks = self.uncompared.split_off(self.uncompared.len().saturating_sub(JOB_CHUNK_COUNT));
             self.is_comparing = true;
-            self.spawn_job(context, move |store| compare_chunks(store, chunks));
+            self.spawn_job(context, move |store| compare_chunks(store, chunks, is_repair));
         }
         let (certificate_size, mut is_served) =
             (compute_final_size(context.get_certifying_committee().get_size()), true);
@@ -157,7 +161,6 @@ impl Transfer {
                 absent.holder = Some(Some(self.source));
                 let first_count = *absent.first_attempt_count.get_or_insert(attempt_count);
                 // Timeouts do not end a repair under the own seal: this validator may be cut off.
-                let is_repair = self.trust == ChunkTrust::Seal && self.source == context.own_peer;
                 is_served &= attempt_count + 1 < first_count + MAX_ATTEMPT_COUNT
                     || is_repair && downloader.count_refusals(download.request) < MAX_ATTEMPT_COUNT as usize;
             }
@@ -186,7 +189,7 @@ impl Transfer {
         let (trust, mut rng) = (self.trust, context.get_rng().fork());
         self.spawn_job(context, move |store| {
             let bytes = match is_difference {
-                true => read_records(store, chunk.get_heights())?
+                true => read_padded_records(store, chunk.get_heights(), chunk.height_count)?
                     .and_then(|records| apply_difference(&records, &payload))
                     .filter(|bytes| chunk.matches_bytes(bytes)),
                 false => Some(payload),
@@ -256,14 +259,21 @@ impl Transfer {
     }
 }
 
-fn compare_chunks(store: &dyn SegmentStore, chunks: Vec<Chunk>) -> io::Result<TransferOutcome> {
+fn compare_chunks(
+    store: &dyn SegmentStore,
+    chunks: Vec<Chunk>,
+    is_repair: bool,
+) -> io::Result<TransferOutcome> {
     let (mut held, mut absent) = (Vec::new(), Vec::new());
     for chunk in chunks {
+        let max_hole_count = if is_repair { chunk.height_count / HOLE_COUNT_DIVISOR } else { 0 };
         match chunk.check_records(store)? {
             Some(proof) => held.push(proof),
             None => absent.push((
                 chunk,
-                read_records(store, chunk.get_heights())?.as_deref().map(compute_fingerprints),
+                read_padded_records(store, chunk.get_heights(), max_hole_count)?
+                    .as_deref()
+                    .map(compute_fingerprints),
             )),
         }
     }

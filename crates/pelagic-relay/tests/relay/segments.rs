@@ -265,3 +265,23 @@ fn overloaded_source_hides_neither_a_sealed_upstream_nor_an_unsealed_one() {
         assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, CHAIN.sign_height(50).encode());
     }
 }
+
+#[test]
+fn pruned_relay_with_corrupt_digests_verifies_a_range_by_its_seal() {
+    let (sealing, directory) = (start_variant_origin(false), TempDir::new().unwrap());
+    let url = sealing.url.clone();
+    let without_chunks = MockServer::start(move |target| match target {
+        _ if target.contains("segments") => MockResponse::from_status(404, b""),
+        _ if target.contains("stream") => build_idle_stream(),
+        _ => MockResponse::from_body(fetch_url(format!("{url}{target}")).body),
+    });
+    let history = History::open(directory.path().join("history"), &CHAIN.anchor).unwrap();
+    history.insert(&CHAIN.sign_range(1..=310)).unwrap();
+    drop(history);
+    drop(start_pruned_relay(&build_pruned_options(directory.path(), &[&sealing.url])));
+    std::fs::write(directory.path().join("history/digests-v1.bin"), [0x5a; 4096]).unwrap();
+    let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&without_chunks.url]));
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_connected_upstreams") == 1);
+    let response = relay.fetch_path("/v1/certificates/50.bin");
+    assert_eq!((response.status, response.body.to_vec()), (200, CHAIN.sign_height(50).encode()));
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pelagic_certificate::Certificate;
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::message::{Message, Request};
 use pelagic_protocol::types::store::StoredSegments;
@@ -104,6 +105,103 @@ fn check_repairs_of_variants(max_latency_ms: u64) -> bool {
         assert_eq!(simulation.nodes[index].read_certificate(height), expected, "node {index}");
     }
     true
+}
+
+/// Returns a chain that has stopped at the end of an epoch, and a height inside it with different variants on nodes 0 to 2.
+fn create_sealed_variants() -> (Simulation, u64) {
+    let find_variants = |max_latency_ms| {
+        let mut simulation = create_simulation(Role::Dishonest(Behavior::EquivocatingCollector));
+        simulation.parameters.max_latency = Duration::from_millis(max_latency_ms);
+        for last_height in (1..=5).map(|epoch_count| epoch_count * HANDOFF_HEIGHT) {
+            stop_chain_at(&mut simulation, last_height);
+            wait_for_seals(&mut simulation, &[0, 1, 2]);
+            let has_variants = |height: &u64| {
+                let [first, second, third] =
+                    [0, 1, 2].map(|index| simulation.nodes[index].read_certificate(*height));
+                first != second || second != third
+            };
+            if let Some(height) = (last_height + 1 - HANDOFF_HEIGHT..last_height).find(has_variants) {
+                return Some((simulation, height));
+            }
+        }
+        None
+    };
+    (30..=300).step_by(15).find_map(find_variants).expect("no run has left different variants")
+}
+
+/// Waits for the repair of `height` on node `index`, and offers it the other nodes' variants meanwhile.
+fn wait_for_repair(simulation: &mut Simulation, index: usize, height: u64, expected: Option<Certificate>) {
+    let offers = Vec::from_iter((0..3).filter_map(|other| simulation.nodes[other].read_certificate(height)));
+    while simulation.nodes[index].read_certificate(height).is_none() {
+        assert!(simulation.now < Duration::from_secs(3600), "node {index} lacks height {height}");
+        for offer in offers.iter().filter(|offer| Some(*offer) != expected.as_ref()) {
+            simulation.deliver_input(index, Input::FinalCertificate(offer.encode()));
+        }
+        simulation.advance_time(Duration::from_millis(1));
+    }
+    let actual = simulation.nodes[index].read_certificate(height);
+    assert!(actual == expected, "node {index} has changed the bytes of height {height}");
+}
+
+#[test]
+fn start_with_a_sealed_hole_in_the_newest_epoch_restores_the_same_bytes() {
+    let (mut simulation, height) = create_sealed_variants();
+    for index in 0..3 {
+        let expected = simulation.nodes[index].read_certificate(height);
+        // A power loss could drop unsynced records too.
+        simulation.advance_time(Duration::from_secs(60));
+        simulation.crash_node(index);
+        simulation.corrupt_history_record(index, height);
+        simulation.start_node(index);
+        wait_for_repair(&mut simulation, index, height, expected);
+    }
+}
+
+/// A peer refuses a whole chunk while its upload rate is low, but never a difference.
+#[test]
+fn repair_of_one_sealed_record_requests_no_whole_chunk() {
+    let mut simulation = create_simulation(Role::Correct);
+    stop_chain_at(&mut simulation, ARCHIVE_END);
+    wait_for_seals(&mut simulation, &[0, 1, 2, 3]);
+    let (traffic, expected) =
+        (record_traffic(&mut simulation, |_| true), simulation.nodes[0].read_certificate(5));
+    simulation.corrupt_history_record(0, 5);
+    wait_for_repair(&mut simulation, 0, 5, expected);
+    let is_whole_chunk =
+        |message: &Message| matches!(message, Message::Request(Request::Chunk { fingerprints: None, .. }));
+    assert!(!traffic.take().iter().any(|(_, message)| is_whole_chunk(message)));
+}
+
+/// Expected to fail: "A repair can change a validator's variant" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "has changed the bytes")]
+fn sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk() {
+    let (mut simulation, height) = create_sealed_variants();
+    let last_height = height.next_multiple_of(HANDOFF_HEIGHT);
+    let other_heights =
+        Vec::from_iter((last_height + 1 - HANDOFF_HEIGHT..last_height).filter(|other| *other != height));
+    for index in 0..3 {
+        simulation.advance_time(Duration::from_secs(60));
+        let expected = simulation.nodes[index].read_certificate(height);
+        simulation.corrupt_history_record(index, height);
+        for peer in (0..4).filter(|peer| *peer != index) {
+            simulation.corrupt_history_record(peer, other_heights[peer]);
+        }
+        wait_for_repair(&mut simulation, index, height, expected);
+    }
+}
+
+/// Expected to fail: the same known issue.
+#[test]
+#[should_panic(expected = "has changed the bytes")]
+fn start_without_the_highest_record_restores_its_sealed_bytes() {
+    let (mut simulation, height) = create_sealed_variants();
+    let expected = simulation.nodes[0].read_certificate(height);
+    simulation.crash_node(0);
+    (height..=height.next_multiple_of(HANDOFF_HEIGHT))
+        .for_each(|height| simulation.corrupt_history_record(0, height));
+    simulation.start_node(0);
+    wait_for_repair(&mut simulation, 0, height, expected);
 }
 
 #[test]
