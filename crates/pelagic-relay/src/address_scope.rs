@@ -98,6 +98,13 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn member_of_a_private_committee_cannot_name_another_private_network() {
+        let scope = resolve_committee_scope(vec!["10.0.0.1:1".into(); 4]).await.unwrap();
+        assert!(!scope.get_filter()("192.168.0.1".parse().unwrap()), "known issue");
+    }
+
+    #[tokio::test]
     async fn over_two_thirds_of_the_committee_decide_its_scope() {
         for (addresses, expected) in [
             ("127.0.0.1:1 127.0.0.1:2 [::1]:3 192.0.2.1:1", Some(Loopback)),
