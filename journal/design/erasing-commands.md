@@ -33,6 +33,23 @@ Only the chosen ones were built.
 
 It fails within a second on 0.4.0, without the refusal of a second target, and without the merge of the list. Its first long run failed once by its own fault: of two fenced senders, it tried to resume the stale one. No invariant was broken, but the trace showed that the fence's advice was unsafe for a stale sender, whose receiver has run a handoff since. The advice now requires a new host that has never run the validator. 30 seeds per step then passed.
 
+## A list that 0.4.0 has written
+
+A live directory whose share 0.4.0 has listed looks like a restored backup: both have a listed share and a listed floor. The start needs other evidence. Only the last option was built.
+
+| evidence | result |
+| --- | --- |
+| The peers still use that sharing | Rejected: `q` restored hosts would confirm each other, which the list exists to prevent |
+| `origin-v1.json` shows no copy | Rejected: a volume snapshot passes too, and a start that fails early rewrites the file |
+| The journal is newer than the list | Rejected: it trusts the clock, and `cp` sets a new time |
+| `--check-host` corrects the list | Rejected: the running 0.4.0 writes its entries back within 20 s. A refusal instead would miss a later `decommission` |
+| `PELAGIC_ACCEPTED_CONFIG` is set | Rejected: the old binary sets it at every later start, and a crash before the correction loses it |
+| `upgrade-v1.json` records the switch, and the list has no entry for it yet | Chosen |
+
+The process that wrote that record held every secret of the directory, and the old release never opens them again. A backup with the record is younger, so only this release can have erased one of its secrets, and it adds the entry first. Both facts are durable, so a failed first start costs nothing. If the switch interrupted an erasure, the protocol repeats it.
+
+The first version required the record to name wire version 8. A switch from 0.3.0 on processes still lost the key, because that release records 6 and its successor's version.
+
 ## Remaining
 
 A copy that shares a linked `secrets/` and has never been started leaves no trace, so erasing the original before that start erases both.

@@ -14,6 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::Fence;
 use crate::StorageError;
+use crate::UpgradeRecord;
 use crate::anchors::{self, select_anchor_on};
 use crate::blobs::BlobDirectory;
 use crate::erasure_record::RecordLocation;
@@ -22,6 +23,8 @@ use crate::format::{self, Format, Owner, get_format_path};
 use crate::initial_key_files::list_key_files;
 use crate::journal::Journal;
 use crate::secrets::{SecretDirectory, Wrapping, complete_legacy_erasure, recover_temporary_file};
+
+const WIRE_VERSION_0_4: u32 = 8;
 
 /// A locked data directory.
 pub struct DataDirectory {
@@ -107,7 +110,10 @@ impl DataDirectory {
         locations: Vec<RecordLocation>,
         wrapping: Wrapping,
     ) -> Result<(), FileError> {
-        self.secrets.open_secrets(owner, locations, wrapping)
+        let has_left_0_4 = UpgradeRecord::read_from(&self.path)?.is_some_and(|record| {
+            (record.get_wire_version()..record.get_next_wire_version()).contains(&WIRE_VERSION_0_4)
+        });
+        self.secrets.open_secrets(owner, locations, wrapping, has_left_0_4)
     }
 
     /// Takes over a secret file from outside the directory, and erases it unless it is read-only. It follows

@@ -24,6 +24,8 @@ use crate::blobs::read_file;
 use crate::files::{Disk, FileError, allow_missing, append_suffix};
 
 const SUFFIXES: [&str; 2] = [".erased-v1.bin", ".erased-v1-copy.bin"];
+/// The name of the entry that [`ErasureRecord::unlist_switched_secrets`] adds. It has no content.
+const SWITCH_ENTRY: &str = "switch from 0.4";
 
 type ReadResult = Result<Option<Vec<u8>>, FileError>;
 
@@ -160,6 +162,22 @@ impl ErasureRecord {
             }
         }
         Ok(())
+    }
+
+    /// Durably removes the `secrets` of a directory that has switched from version 0.4.0 or earlier to a later one, but only once.
+    ///
+    /// Version 0.4.0's `decommission` also listed the secrets of a copy. The switching process held all of `secrets`, and only
+    /// a start that has passed this call can have erased one since. So no backup with the record of the switch has an erased
+    /// secret before then.
+    pub(crate) fn unlist_switched_secrets(
+        &mut self,
+        secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
+    ) -> Result<(), FileError> {
+        if self.contains_secret(SWITCH_ENTRY, &[]) {
+            return Ok(());
+        }
+        secrets.iter().try_for_each(|(name, content)| self.remove_secret(name, content))?;
+        self.add_secrets(&[(SWITCH_ENTRY, &[])], std::iter::empty())
     }
 
     /// Makes both files of one location complete. It fails with the error of the first if no location permits that.

@@ -79,12 +79,14 @@ impl SecretDirectory {
     }
 
     /// Erases each secret that the record at `locations` lists, and converts the others for `wrapping`. Every later erasure
-    /// is added to that record. Restores the floor that it has retained.
+    /// is added to that record. Restores the floor that it has retained. With `has_left_0_4`, it first applies
+    /// [`ErasureRecord::unlist_switched_secrets`].
     pub(crate) fn open_secrets(
         &self,
         owner: Owner,
         locations: Vec<RecordLocation>,
         wrapping: Wrapping,
+        has_left_0_4: bool,
     ) -> Result<(), FileError> {
         let mut erasures = ErasureRecord::read_from(self.files.get_disk(), owner, locations)?;
         let mut state = self.state.lock();
@@ -96,6 +98,9 @@ impl SecretDirectory {
                 "ignoring a secret whose wrapping key is destroyed or in another vault; unless data_directory was \
                  restored or a crash interrupted its erasure, check wrapping_key_command"
             );
+        }
+        if has_left_0_4 {
+            erasures.unlist_switched_secrets(&secrets)?;
         }
         for (name, content) in secrets {
             if erasures.contains_secret(&name, &content) {

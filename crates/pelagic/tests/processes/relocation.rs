@@ -7,10 +7,10 @@ use std::process::{Output, Stdio};
 
 use pelagic_node::{NodeConfig, list_record_locations, transfer};
 use pelagic_protocol::SecretStore;
-use pelagic_storage::{DataDirectory, Wrapping};
+use pelagic_storage::{DataDirectory, UpgradeRecord, Wrapping};
 
 use crate::handoff::{collect_secrets, find_secrets};
-use crate::protection::copy_directory;
+use crate::protection::{assert_backup_revives_no_share, copy_directory};
 use crate::support::faults::compile_fault;
 use crate::support::network::{
     CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
@@ -179,6 +179,76 @@ fn decommissioning_of_a_stale_or_corrupt_copy_costs_no_share() {
     assert!(share_path.exists());
 }
 
+/// Lists each secret of the copy at `config` as erased and deletes that copy, as `decommission --force` of 0.4.0 did.
+fn list_copy_as_erased(config: &NodeConfig) {
+    let owner = transfer::read_owner(&config.data_directory).unwrap();
+    let directory = DataDirectory::open(&config.data_directory, owner).unwrap();
+    directory.open_secrets(owner, list_record_locations(config).unwrap(), Wrapping::Disabled).unwrap();
+    directory.read_secrets().unwrap().iter().for_each(|(name, _)| directory.erase_secret(name).unwrap());
+    drop(directory);
+    fs::remove_dir_all(&config.data_directory).unwrap();
+}
+
+/// Returns a network whose stopped validator 0 lists its share as erased, and has switched between those wire versions.
+fn create_network_with_listed_share(wire_version: u32, next_wire_version: u32) -> Network {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    copy_directory(&network, "data", "copy");
+    let data_directory = network.locate_file(0, "copy");
+    list_copy_as_erased(&NodeConfig { data_directory, ..network.nodes[0].load_config() });
+    UpgradeRecord::without_certificate(wire_version, 1)
+        .with_successor(next_wire_version, CURRENT_BINARY.as_ref())
+        .write_to(&network.nodes[0].data_directory)
+        .unwrap();
+    network
+}
+
+#[test]
+fn switch_from_0_4_keeps_a_listed_share_and_a_later_restore_revives_none() {
+    let mut network = create_network_with_listed_share(8, 9);
+    let share_path = network.list_files(0, "secrets", "share-").remove(0);
+    network.start_nodes([0]);
+    network.processes[0].as_mut().unwrap().wait_for_output("the validator started");
+    assert!(share_path.exists());
+    assert_backup_revives_no_share(network, |_| {});
+}
+
+/// A restored volume snapshot has the same files.
+#[test]
+#[should_panic(expected = "the share is kept")]
+fn start_by_hand_keeps_a_share_that_0_4_has_listed() {
+    let network = create_network_with_listed_share(8, 9);
+    UpgradeRecord::delete_from(&network.nodes[0].data_directory).unwrap();
+    let share_path = network.list_files(0, "secrets", "share-").remove(0);
+    network.nodes[0].restart().wait_for_output("the validator started");
+    assert!(share_path.exists(), "the share is kept");
+}
+
+#[test]
+#[should_panic(expected = "the copy has its share")]
+fn decommissioning_spares_the_linked_secrets_of_a_copy_that_has_never_started() {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    let [link, volume] = ["data/secrets", "volume"].map(|name| network.locate_file(0, name));
+    fs::rename(&link, &volume).unwrap();
+    std::os::unix::fs::symlink(&volume, &link).unwrap();
+    copy_directory(&network, "data", "copy");
+    let share_name = network.list_files(0, "secrets", "share-")[0].file_name().unwrap().to_owned();
+    network.workspace.build_command(&format!("decommission --force --config {OLD_CONFIG}")).output().unwrap();
+    assert!(network.locate_file(0, "copy/secrets").join(share_name).exists(), "the copy has its share");
+}
+
+/// Any backup of 0.4.0 may have the record of the switch to that release.
+#[test]
+fn switch_from_0_3_keeps_a_listed_share_only_if_it_skips_0_4() {
+    for (next_wire_version, is_kept) in [(8, false), (9, true)] {
+        let network = create_network_with_listed_share(6, next_wire_version);
+        let share_path = network.list_files(0, "secrets", "share-").remove(0);
+        network.nodes[0].restart().wait_for_output("the validator started");
+        assert_eq!(share_path.exists(), is_kept, "wire version {next_wire_version}");
+    }
+}
+
 /// Version 0.4.0 could list a needed share, when it decommissioned a copy.
 #[test]
 fn move_fails_while_only_the_new_host_lists_the_share_as_erased() {
@@ -186,12 +256,7 @@ fn move_fails_while_only_the_new_host_lists_the_share_as_erased() {
     network.kill_nodes([0]);
     let config = prepare_new_host(&network).load_config();
     copy_directory(&network, "data", "../new-host/data");
-    let owner = transfer::read_owner(&config.data_directory).unwrap();
-    let directory = DataDirectory::open(&config.data_directory, owner).unwrap();
-    directory.open_secrets(owner, list_record_locations(&config).unwrap(), Wrapping::Disabled).unwrap();
-    directory.read_secrets().unwrap().iter().for_each(|(name, _)| directory.erase_secret(name).unwrap());
-    drop(directory);
-    fs::remove_dir_all(&config.data_directory).unwrap();
+    list_copy_as_erased(&config);
     assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"), "and the old host does not");
     for name in ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"] {
         fs::remove_file(network.workspace.join("new-host").join(name)).unwrap();
