@@ -20,8 +20,8 @@ use self::key_command::KeyCommand;
 pub use self::memory::{disable_core_dumps, prevent_swapping};
 use self::permissions::restrict_access;
 use crate::files::{
-    Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory, replace_file_with_mode,
-    update_origin,
+    Disk, FileError, IoContext, OpenOptions, TEMPORARY_SUFFIX, allow_missing, compare_origin,
+    get_parent_directory, replace_file_with_mode, update_origin,
 };
 use crate::first_start::FirstStart;
 use crate::initial_key::list_key_files;
@@ -37,8 +37,8 @@ const EXCLUSION_MARKERS: [(&str, &str); 2] = [
     (".nobackup", ""),
 ];
 
-/// Refuses the secret files outside `data_directory` that other users can access.
-fn restrict_key_files(config: &NodeConfig) -> Result<(), NodeError> {
+/// Refuses the secret files that other users can access.
+fn restrict_secret_files(config: &NodeConfig) -> Result<(), NodeError> {
     let name_key = NodeError::attribute_to_key;
     let [identity_path, token_path] = config.locate_credentials();
     restrict_access(&identity_path, 0o600).map_err(name_key("identity_file"))?;
@@ -48,17 +48,24 @@ fn restrict_key_files(config: &NodeConfig) -> Result<(), NodeError> {
     for path in list_key_files(&config.identity_file)?.into_iter().chain(first_start_path) {
         restrict_access(&path, 0o600)?;
     }
+    let directory = config.data_directory.join("secrets");
+    for entry in
+        allow_missing(fs::read_dir(&directory).add_context("list", &directory))?.into_iter().flatten()
+    {
+        let path = entry.add_context("list", &directory)?.path();
+        // A start erases the temporary files first.
+        if !path.to_string_lossy().ends_with(TEMPORARY_SUFFIX) {
+            restrict_access(&path, 0o600)?;
+        }
+    }
     Ok(())
 }
 
 /// Refuses secrets that other users can access, marks the open data directory against backups, and syncs the keys and
 /// the configuration.
 pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
-    restrict_key_files(config)?;
+    restrict_secret_files(config)?;
     let secrets_directory = config.data_directory.join("secrets");
-    for entry in fs::read_dir(&secrets_directory).add_context("list", &secrets_directory)? {
-        restrict_access(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;
-    }
     // A backup can reach such a directory without passing through `data_directory`.
     let has_other_path = secrets_directory.is_symlink() || is_mount_point(&secrets_directory)?;
     for (name, content) in EXCLUSION_MARKERS {
@@ -93,7 +100,7 @@ pub fn check_host(config: &NodeConfig) -> Result<(), NodeError> {
     prevent_swapping(config)?;
     refuse_volatile_storage(config)?;
     refuse_unerasable_storage(config)?;
-    restrict_key_files(config)?;
+    restrict_secret_files(config)?;
     list_record_locations(config).map(drop)
 }
 

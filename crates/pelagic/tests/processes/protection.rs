@@ -33,6 +33,10 @@ fn validator_refuses_secrets_that_other_users_can_read() {
         let mut process = network.nodes[index].restart();
         process.wait_for_output(&format!("{} is invalid: its mode {refused_mode:04o}", path.display()));
         assert_eq!(process.wait_for_exit().code(), Some(1));
+        // An upgrade's switch is irreversible, so its check must refuse the same files.
+        let mut check = network.nodes[index].clone();
+        check.command.push("--check-host".into());
+        assert_eq!(check.restart().wait_for_exit().code(), Some(1), "{path:?}");
         fs::set_permissions(&path, Permissions::from_mode(accepted_mode)).unwrap();
     }
     network.start_nodes([0]);

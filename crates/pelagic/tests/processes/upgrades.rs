@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use pelagic_node::files::replace_file_with_mode;
@@ -16,7 +17,7 @@ use crate::support::{TIMEOUT, wait_until};
 const BINARY_NAME: &str = "pelagic-next";
 
 /// Writes the binary of the next wire version, which first runs the shell command `prelude`.
-fn write_next_binary(network: &Network, prelude: &str) {
+pub fn write_next_binary(network: &Network, prelude: &str) {
     let path = network.workspace.join(BINARY_NAME);
     let script =
         format!("#!/bin/sh\n{prelude}\nPELAGIC_NEXT_WIRE_VERSION=1 exec '{CURRENT_BINARY}' \"$@\"\n");
@@ -25,7 +26,7 @@ fn write_next_binary(network: &Network, prelude: &str) {
     wait_until("the script runs", TIMEOUT, || std::process::Command::new(&path).output().ok());
 }
 
-fn schedule_upgrade(network: &Network, index: usize, height: u64) {
+pub fn schedule_upgrade(network: &Network, index: usize, height: u64) {
     network.nodes[index].edit_config(|config| {
         config.upgrade_height = Some(height);
         config.upgrade_binary = Some(network.workspace.join(BINARY_NAME));
@@ -41,12 +42,12 @@ fn start_network(prepared_indices: Range<usize>, upgrade_height: u64, prelude: &
     network
 }
 
-fn reload_config(network: &Network, index: usize) {
+pub fn reload_config(network: &Network, index: usize) {
     send_signal(network.processes[index].as_ref().unwrap().get_pid(), Signal::HUP);
 }
 
 /// Waits until each running validator has started a second time in its process.
-fn wait_for_switch(network: &mut Network) {
+pub fn wait_for_switch(network: &mut Network) {
     for process in network.processes.iter_mut().flatten() {
         wait_until("the next binary has started", TIMEOUT, || {
             assert_eq!(process.poll_exit(), None);
@@ -126,6 +127,24 @@ fn next_binary_takes_no_setting_from_a_refused_or_unread_file() {
     wait_for_switch(&mut network);
     assert!((0..2).all(|index| !network.locate_file(index, "other").exists()));
     network.finalize_height(2);
+}
+
+#[test]
+fn next_binary_checks_the_files_of_the_credentials_directory() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    write_next_binary(&network, "");
+    let credentials = network.workspace.join("credentials");
+    fs::create_dir(&credentials).unwrap();
+    for name in ["identity.json", "chain-token"] {
+        fs::rename(network.locate_file(0, name), credentials.join(name)).unwrap();
+    }
+    network.nodes[0].command.push(format!("--credentials-directory={}", credentials.display()));
+    network.start_nodes([0]);
+    network.processes[0].as_mut().unwrap().wait_for_output("the validator started");
+    fs::set_permissions(credentials.join("identity.json"), fs::Permissions::from_mode(0o644)).unwrap();
+    schedule_upgrade(&network, 0, 1);
+    reload_config(&network, 0);
+    wait_for_problem(&network, 0, "config_refused", "its mode 0644");
 }
 
 #[test]

@@ -114,9 +114,12 @@ impl Upgrade {
     /// Fails if the binary of `upgrade` would not start with this configuration file and host. A switch is irreversible.
     pub(super) async fn check_host(upgrade: Option<&Self>, config: &NodeConfig) -> Result<(), NodeError> {
         let (Some(Self { binary, .. }), Some(path)) = (upgrade, &config.source_file) else { return Ok(()) };
-        let result =
-            run_binary(Command::new(binary).args(["node", "--check-host", "--config"]).arg(path)).await;
-        let result = result.and_then(|output| match output.status.success() {
+        let mut command = Command::new(binary);
+        command.args(["node", "--check-host", "--config"]).arg(path);
+        if let Some(directory) = &config.credentials_directory {
+            command.arg("--credentials-directory").arg(directory);
+        }
+        let result = run_binary(&mut command).await.and_then(|output| match output.status.success() {
             true => Ok(()),
             false => Err(format!("--check-host failed: {}", String::from_utf8_lossy(&output.stderr).trim())),
         });

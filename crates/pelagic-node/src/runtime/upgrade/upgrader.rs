@@ -108,7 +108,7 @@ impl Upgrader {
                     }
                     _ = self.hangups.recv(), if reloads.is_empty() => {
                         if let Some(path) = self.config.source_file.clone() {
-                            reloads.spawn(load_upgrade(path, self.config.wire_version));
+                            reloads.spawn(load_upgrade(path, self.config.clone()));
                         }
                         true
                     }
@@ -246,12 +246,17 @@ impl Upgrader {
     }
 }
 
-/// Returns the configuration at `path` and its pending upgrade, once their files are durable.
-async fn load_upgrade(path: PathBuf, wire_version: u32) -> Result<(NodeConfig, Option<Upgrade>), NodeError> {
+/// Returns the configuration at `path` and its pending upgrade, once their files are durable. `current` has the settings
+/// that are no keys.
+async fn load_upgrade(
+    path: PathBuf,
+    current: NodeConfig,
+) -> Result<(NodeConfig, Option<Upgrade>), NodeError> {
     let load_config =
         move || NodeConfig::load(&path).and_then(|config| sync_operator_files(&config).map(|()| config));
     let result = spawn_blocking(load_config).await.map_err(|error| NodeError::Config(error.to_string()))?;
-    let config = NodeConfig { wire_version, ..result? };
+    let NodeConfig { wire_version, credentials_directory, .. } = current;
+    let config = NodeConfig { wire_version, credentials_directory, ..result? };
     let upgrade = Upgrade::load(&config).await?;
     Upgrade::check_host(upgrade.as_ref(), &config).await?;
     Ok((config, upgrade))
