@@ -18,7 +18,9 @@ use tokio::time::timeout;
 
 use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
-use crate::diagnostics::{Diagnosis, DiagnosisCollector, HealthMonitor, MemberProber};
+use crate::diagnostics::{
+    Diagnosis, DiagnosisCollector, HealthMonitor, MemberProber, VAULT_FAILING, VAULT_MESSAGE,
+};
 use crate::runtime::challenges::Challenges;
 use crate::runtime::commands::{DriverHandle, Stopped};
 use crate::telemetry::heights::HeightLog;
@@ -102,6 +104,10 @@ impl Host for ClientApiHost {
             status["finality_lag_ms"] = json!(diagnosis.finality_lag.as_millis());
             status["max_block_interval_ms"] = json!(diagnosis.max_block_interval.as_millis());
         }
+        // An upgrade or an error has ended the protocol thread, and the process awaits the vault.
+        if diagnosis.is_none() && self.directory.is_vault_failing() {
+            status["problems"] = json!([{"code": VAULT_FAILING, "message": VAULT_MESSAGE}]);
+        }
         status["data_directory_id"] = json!(self.directory_id);
         status["round_interval_ms"] = json!(self.genesis.schedule.round_interval.as_millis());
         if let Some(genesis_time_ms) = self
@@ -140,6 +146,10 @@ impl Host for ClientApiHost {
     }
 
     async fn check_health(&self) -> Result<(), ApiError> {
+        // A restart could lose the share.
+        if self.directory.is_vault_failing() {
+            return Ok(());
+        }
         self.diagnose_with_timeout().await.map(drop)
     }
 

@@ -5,14 +5,18 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Output};
 
+use pelagic_test_support::fetch_url;
 use rustix::process::Signal;
 
 use crate::handoff::{collect_secrets, find_secrets};
 use crate::host_requirements::{format_volume, wrap_command};
 use crate::protection::copy_directory;
-use crate::support::network::{CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network};
+use crate::support::network::{
+    CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, derive_main_block,
+};
 use crate::support::process::{Process, Workspace};
 use crate::support::{TIMEOUT, wait_until};
+use crate::upgrades::{reload_config, schedule_upgrade, wait_for_switch, write_next_binary};
 
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tpm/pelagic-tpm2-keys");
 
@@ -227,4 +231,26 @@ fn stopping_member_refills_a_vault_that_has_just_lost_its_keys() {
     }
     network.start_nodes(0..2);
     network.finalize_height(2);
+}
+
+#[test]
+fn member_that_awaits_its_vault_at_a_switch_asks_for_no_restart() {
+    let (mut network, vault) = start_with_shared_vault();
+    write_next_binary(&network, "");
+    for index in 0..4 {
+        schedule_upgrade(&network, index, 2);
+        reload_config(&network, index);
+        network.processes[index].as_mut().unwrap().wait_for_output("reloaded the configuration");
+    }
+    fs::remove_dir_all(&vault).unwrap();
+    network.submit_block(&derive_main_block(2));
+    for node in &network.nodes[..2] {
+        node.wait_for_status("awaits its vault", TIMEOUT, |status| {
+            status["state"] == "stopping" && status["problems"][0]["code"] == "vault_failing"
+        });
+        assert_eq!(fetch_url(format!("{}/healthz", node.client_url)).status, 200);
+    }
+    fs::create_dir(&vault).unwrap();
+    wait_for_switch(&mut network);
+    network.finalize_height(3);
 }

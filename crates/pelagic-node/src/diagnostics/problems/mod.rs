@@ -30,7 +30,8 @@ const CONFIG_REFUSED: &str = "config_refused";
 const DUPLICATE_IDENTITY: &str = "duplicate_identity";
 const SENTRY_DOWN: &str = "sentry_down";
 const UPGRADE_OVERDUE: &str = "upgrade_overdue";
-const VAULT_FAILING: &str = "vault_failing";
+pub(crate) const VAULT_FAILING: &str = "vault_failing";
+pub(crate) const VAULT_MESSAGE: &str = "wrapping_key_command fails, so this process may have the only copy of its share; do not stop it, and repair the vault. The log has the error";
 
 impl Problem {
     /// Maintenance waits for readiness, and no wait changes the configuration of a node that signs.

@@ -4,7 +4,7 @@ use pelagic_protocol::{State, UnreadyReason};
 
 use super::{
     BACKFILLING, BEHIND, CATCHING_UP, DISK_STALLED, JOINING, NO_KEY, NO_SHARE, Observations, Problem,
-    RESTORING, VAULT_FAILING,
+    RESTORING, VAULT_FAILING, VAULT_MESSAGE,
 };
 
 impl Observations {
@@ -26,7 +26,7 @@ impl Observations {
             UnreadyReason::UnfinishedRecovery => (CATCHING_UP, self.describe_recovery()),
             UnreadyReason::StalledJournal => (DISK_STALLED, "a write of the journal has not ended for several seconds, so this node signs nothing; check the disk".into()),
             UnreadyReason::StalledStorage => (DISK_STALLED, "an access to the data directory has not ended for 15 s, so this node can store no new share; check the disk".into()),
-            UnreadyReason::FailingVault => (VAULT_FAILING, "wrapping_key_command fails, so this process may have the only copy of its share; do not stop it, and repair the vault. The log has the error".into()),
+            UnreadyReason::FailingVault => (VAULT_FAILING, VAULT_MESSAGE.into()),
             UnreadyReason::StalledJob => (BEHIND, "a job of the storage thread has not ended for 15 s, although no file access hangs, so this node cannot catch up or store a new share; check the load of the processor and the disk".into()),
             UnreadyReason::OutdatedLog => (BEHIND, format!("this node has not stored the committee or sharing of epoch {}; check its network and disk", self.status.epoch)),
             UnreadyReason::MissingShare { epoch } => (
