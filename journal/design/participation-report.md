@@ -34,7 +34,7 @@ Of `2f + 1` or more tallies, `f + 1` are at or above the median and `f + 1` at o
   That is why a tally closes with the epoch's last height, and does not wait for the last deadlines.
 - **A carry-over** needs no rule. The report names the `committee_root` of the epoch's certificates, and is signed under whatever sharing is live.
 
-The lower bound is the *worst* honest tally, since a dishonest proposer picks `f` zeros and `f + 1` honest ones. No rule does better without synchrony: the same set arises if
+The lower bound is the *worst* honest tally, since a dishonest proposer picks `f` zeros and `f + 1` honest ones. [Reviewers now prevent that choice](complete-tallies.md), but no rule does better without synchrony: the same set arises if
 the member was absent, `f` liars praise it and `f` honest witnesses are slow. A wrong first guess was that this is harmless. With 1,000 members and 43,200 heights a tally has 43 samples,
 so one lost vote in the whole epoch would let that proposer publish 98%. A tally therefore ignores up to three misses, one per 20 samples. At a miss rate of 0.1%, some honest tally of a given member then
 falls below 100 with a probability of 0.9% (Poisson, 667 witnesses). The price is that short absences do not show. Adding the ignored samples as votes would have given an absent member 5%, so they leave the denominator instead.
@@ -79,6 +79,6 @@ With half, that witness must still hear a sixth of the honest members.
 
 Half alone was a regression. Members skip the witnesses while finality lags, and do not all resume at one height. With nine bursts of 30 blocks in an epoch, an honest member of ten scored 94, against 100 with `q`.
 So a sample that was open within one vote timeout of the witness's own lag still needs `q`. Then the lowest score was 100 in 32 runs: eight seeds each of 4, 7, 10 and 16 members. `backlogs_lower_no_score` fails without that.
-A `LateVote` for each skipped witness would be exact, but adds a datagram per height to a backlog, and was not built.
+That failed when only some members lagged, and [a `LateVote` for each skipped witness](../bugs/142-false-or-lost-scores.md) has replaced it.
 
 **What no rule can prevent.** If `f` members and the absent one are all needed for the quorum, the `f` can stop the chain for the whole absence. No height then lacks that member's vote, so no score of heights can show it.

@@ -41,8 +41,8 @@ By calculation, for 216,000 heights and 1,000 members: a manifest of 6.8 KB, twi
 Each variant adds 12 KB, twice. Without the fingerprints it would add a chunk of 389 KB, and one variant per 1,000 heights would make the proposer upload
 most of the epoch to everyone.
 
-**Not solved:** if over 5% of the heights differ, most parts differ, and the proposer uploads the epoch to `q` members. At its 2 MB/s that takes about 7 hours at
-1,000 members. The seal is late, but still comes. Letting reviewers serve each other would fix it, and needs them to store unsealed variants.
+**At first not solved:** if over 5% of the heights differ, most parts differ, and the proposer uploads the epoch to `q` members. At its 2 MB/s that takes about 7 hours at
+1,000 members. The seal is late, but still comes. [Reviewers now serve each other](../bugs/146-seal-with-many-variants.md).
 
 ## Readiness
 

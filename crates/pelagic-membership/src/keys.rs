@@ -36,6 +36,8 @@ pub struct DeletionFacts {
     pub has_keys: bool,
     /// Whether a committee without it holds the history (S12).
     pub has_successors: bool,
+    /// Whether a participation report may still need its tally (G4).
+    pub has_pending_tally: bool,
 }
 
 /// M3: returns the key that an Open names for `member` if it has no fresh registration.
@@ -94,6 +96,7 @@ impl DeletionFacts {
             && !self.is_listed
             && !self.has_keys
             && self.has_successors
+            && !self.has_pending_tally
     }
 }
 

@@ -7,7 +7,11 @@ use pelagic_types::genesis::Genesis;
 use pelagic_types::tally::TallySet;
 
 /// A report whose scores are the medians of at least `2f + 1` tallies, which members of its epoch have signed.
-pub struct CheckedParticipation(ParticipationBody);
+pub struct CheckedParticipation {
+    body: ParticipationBody,
+    /// The ascending indices of those members.
+    witnesses: Vec<u16>,
+}
 
 impl CheckedParticipation {
     /// Returns the report that the `encoded` tallies yield, if all are valid. `manifest` must end the epoch of the stored
@@ -25,10 +29,16 @@ impl CheckedParticipation {
                 tally.verify_signature(&genesis.hash, body.epoch, committee, *witness)
             });
         let manifest_digest = manifest.compute_digest(&genesis.chain_id);
-        is_valid.then(|| tallies.build_report(body.epoch, committee, manifest_digest))?.map(Self)
+        let body = is_valid.then(|| tallies.build_report(body.epoch, committee, manifest_digest))??;
+        Some(Self { body, witnesses: tallies.0.into_keys().collect() })
     }
 
     pub fn get_body(&self) -> &ParticipationBody {
-        &self.0
+        &self.body
+    }
+
+    /// Returns whether the tally of member `witness` is among those that yield the report.
+    pub fn has_witness(&self, witness: u16) -> bool {
+        self.witnesses.binary_search(&witness).is_ok()
     }
 }

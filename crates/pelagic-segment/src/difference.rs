@@ -25,7 +25,12 @@ pub fn compute_fingerprints(records: &[u8]) -> Fingerprints {
 
 /// Returns the parts of `chunk` that do not have the requester's `fingerprints`.
 pub fn encode_difference(chunk: &[u8], fingerprints: &Fingerprints) -> Vec<u8> {
-    let (mut mask, mut parts, own_fingerprints) = (0u32, Vec::new(), compute_fingerprints(chunk));
+    select_parts(chunk, &compute_fingerprints(chunk), fingerprints)
+}
+
+/// Like [`encode_difference`], for a `chunk` whose `own_fingerprints` are known. It hashes nothing.
+pub fn select_parts(chunk: &[u8], own_fingerprints: &Fingerprints, fingerprints: &Fingerprints) -> Vec<u8> {
+    let (mut mask, mut parts) = (0u32, Vec::new());
     for (index, part) in split_parts(chunk).enumerate() {
         if own_fingerprints[index] != fingerprints[index] {
             mask |= 1 << index;

@@ -17,7 +17,7 @@ mod store;
 mod variants;
 
 pub use chunk::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, ChunkTrust};
-pub use difference::{Fingerprints, apply_difference, compute_fingerprints, encode_difference};
+pub use difference::{Fingerprints, apply_difference, compute_fingerprints, encode_difference, select_parts};
 pub use layout::{CHUNK_HEIGHT_COUNT, MAX_SEGMENT_HEIGHT_COUNT, SegmentLayout};
 pub use manifest::{MAX_MANIFEST_SIZE, Manifest, ManifestError, Seal, SealSignature, SealedOrUnsealed};
 pub use paths::{INDEX_PATH, MANIFEST_NAME, format_manifest_path};

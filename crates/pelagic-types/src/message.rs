@@ -68,8 +68,8 @@ pub enum Message {
     Challenge(Challenge),
     /// The answer to a challenge.
     Attestation(Box<Attestation>),
-    /// The sender's chain node submitted the final block of `height` in time, but an outcome had replaced the vote. It
-    /// goes to that height's witnesses of the votes on the Certification lane, and only counts toward participation.
+    /// The sender's chain node submitted the final block of `height` in time, but the bitmap does not show that. It goes
+    /// to that height's witnesses that got no vote of view 0, on the Certification lane, and only counts toward participation.
     LateVote { height: Height },
     /// From a standing collector, on the Certification lane.
     Announcement(Announcement),
@@ -100,6 +100,8 @@ pub enum SegmentMessage {
     Tally { epoch: u64, tally: Option<Tally> },
     /// The same, unasked, from a member that has left with `epoch`. It is the only one of these that a guest may send.
     LeaverTally { epoch: u64, tally: Tally },
+    /// The answer to a proposal that omits these valid `tallies` of `epoch`, each with the index of its witness (G4).
+    OmittedTallies { epoch: u64, tallies: Vec<(u16, Tally)> },
 }
 
 /// The statement that `next_height` was not final before `nonce` existed (S16).

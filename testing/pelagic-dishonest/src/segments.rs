@@ -57,7 +57,8 @@ impl Strategy for ForgedSegments {
                 SegmentMessage::Sealed { .. }
                 | SegmentMessage::TallyRequest { .. }
                 | SegmentMessage::Tally { .. }
-                | SegmentMessage::LeaverTally { .. } => {}
+                | SegmentMessage::LeaverTally { .. }
+                | SegmentMessage::OmittedTallies { .. } => {}
             },
             Message::Response { request: Request::SegmentSeal(_) | Request::Chunk { .. }, payload }
                 if !payload.is_empty() =>

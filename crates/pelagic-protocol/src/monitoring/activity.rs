@@ -1,8 +1,8 @@
 //! Each member's last vote and recent participation.
 //!
 //! A bitmap lists only the fastest voters, so participation is sampled at the heights where this validator is a witness
-//! of the votes, to which every member sends. A member counts there if the bitmap lists it, or if its vote or its
-//! `LateVote` arrives by a deadline after finality. A partial signature does not count, because it needs no block.
+//! of the votes. A member counts there if a bitmap of view 0 lists it, or if its vote of view 0 or its `LateVote` arrives
+//! by a deadline after finality. A partial signature or a vote of a later view does not count, because it needs no block.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,11 +25,10 @@ const MAX_OPEN_SAMPLE_COUNT: usize = 256;
 
 struct Sample {
     committee: Arc<Committee>,
-    opened_at: Duration,
     /// Whose vote has arrived here.
     has_voted: Vec<bool>,
-    /// The deadline, and the bitmap of the final certificate.
-    finality: Option<(Duration, Vec<u8>)>,
+    /// The deadline, and whose submission the final certificate shows.
+    finality: Option<(Duration, Vec<bool>)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,8 +40,6 @@ struct MemberActivity {
 pub(crate) struct Activity {
     /// For how long after a height has become final its votes count.
     vote_timeout: Duration,
-    /// When a vote last arrived while finality lagged.
-    lagged_at: Option<Duration>,
     open_samples: BTreeMap<Height, Sample>,
     /// Newest first. Here `has_voted` includes the bitmap.
     closed_samples: VecDeque<Sample>,
@@ -64,6 +61,11 @@ pub(crate) fn list_vote_witnesses(context: &Context, committee: &Committee, heig
     indices.into_iter().map(|index| committee.get_peer(index)).collect()
 }
 
+/// Returns whether the certificate `body` proves that the chain node of member `index` has submitted its block.
+pub(crate) fn shows_submission(body: &CertificateBody, index: u16) -> bool {
+    body.view == 0 && contains_index(&body.signer_bitmap, index)
+}
+
 impl Sample {
     /// Returns the index in `committee` of each member of this sample that it lists, and whether that member has voted.
     fn iterate_votes(&self, committee: &Committee) -> impl Iterator<Item = (usize, bool)> {
@@ -80,7 +82,6 @@ impl Activity {
     pub fn new(committee: Arc<Committee>, vote_timeout: Duration) -> Self {
         Self {
             vote_timeout,
-            lagged_at: None,
             open_samples: BTreeMap::new(),
             closed_samples: VecDeque::new(),
             seen_heights: BTreeSet::new(),
@@ -90,26 +91,15 @@ impl Activity {
         }
     }
 
-    /// Records an unverified vote from member `index` of `committee`, at a `height` near the final one. The first vote at a
-    /// height that `is_open` starts its sample, which no vote at another height can evict or restart.
-    pub fn record_vote(
-        &mut self,
-        context: &Context,
-        (committee, index): (&Arc<Committee>, u16),
-        height: Height,
-        is_open: bool,
-    ) {
-        self.record_last_votes(committee, [index], height);
-        self.lagged_at = self.lagged_at.max(context.is_lagging().then_some(context.now));
-        if is_open
-            && self.seen_heights.insert(height)
+    /// Starts the sample of `height`, which is in the window, if this validator is its witness in `committee`. No message
+    /// about another height can evict or restart it.
+    pub fn open_sample(&mut self, context: &Context, committee: &Arc<Committee>, height: Height) {
+        if self.seen_heights.insert(height)
             && list_vote_witnesses(context, committee, height).contains(&context.own_peer)
         {
             let has_voted = vec![false; committee.get_size().into()];
-            self.open_samples.insert(
-                height,
-                Sample { committee: committee.clone(), opened_at: context.now, has_voted, finality: None },
-            );
+            let sample = Sample { committee: committee.clone(), has_voted, finality: None };
+            self.open_samples.insert(height, sample);
             if self.open_samples.len() > MAX_OPEN_SAMPLE_COUNT {
                 self.open_samples
                     .first_entry()
@@ -117,7 +107,6 @@ impl Activity {
                     .map(|entry| entry.remove());
             }
         }
-        self.record_late_vote(context.now, &committee.get_peer(index), height);
     }
 
     /// Forgets the heights up to `final_height`, except the samples that await their deadline.
@@ -127,7 +116,7 @@ impl Activity {
     }
 
     /// Records that `peer` had the block of `height`, if that height is sampled and its deadline has not passed.
-    pub fn record_late_vote(&mut self, now: Duration, peer: &PeerId, height: Height) {
+    pub fn record_vote(&mut self, now: Duration, peer: &PeerId, height: Height) {
         if let Some(sample) = self.open_samples.get_mut(&height)
             && sample.finality.as_ref().is_none_or(|(deadline, _)| now <= *deadline)
             && let Some(index) = sample.committee.find_index(peer)
@@ -141,11 +130,13 @@ impl Activity {
         let voters = (0..committee.get_size()).filter(|index| contains_index(&body.signer_bitmap, *index));
         self.record_last_votes(committee, voters, Height(body.height));
         if let Some(sample) = self.open_samples.get_mut(&Height(body.height)) {
-            sample.finality.get_or_insert((now + self.vote_timeout, body.signer_bitmap.clone()));
+            let listed = (0..committee.get_size()).map(|index| shows_submission(body, index));
+            sample.finality.get_or_insert((now + self.vote_timeout, listed.collect()));
         }
     }
 
-    fn record_last_votes(
+    /// Records unverified votes of any view from the members `indices` of `committee`, at a `height` near the final one.
+    pub fn record_last_votes(
         &mut self,
         committee: &Arc<Committee>,
         indices: impl IntoIterator<Item = u16>,
@@ -171,21 +162,17 @@ impl Activity {
             sample.finality.as_ref().is_some_and(|(deadline, _)| now > *deadline)
         };
         for (height, mut sample) in self.open_samples.extract_if(.., is_due) {
-            // Around a lag, members skip the witnesses (C1). Otherwise a quorum would let `f` members hide an absence by
-            // withholding their votes, and `f + 1` would let them make this validator's own outage count.
-            let min_vote_count = match self.lagged_at {
-                Some(lagged_at) if sample.opened_at <= lagged_at + self.vote_timeout => {
-                    sample.committee.get_quorum()
-                }
-                _ => sample.has_voted.len().div_ceil(2),
-            };
-            if sample.has_voted.iter().filter(|has_voted| **has_voted).count() < min_vote_count {
+            // A quorum would let `f` members hide an absence by withholding their votes, and `f + 1` would let them make
+            // this validator's own outage count.
+            if 2 * sample.has_voted.iter().filter(|has_voted| **has_voted).count() < sample.has_voted.len() {
                 continue;
             }
-            let (_, bitmap) = sample.finality.take().expect("a due sample is final");
-            (0..)
-                .zip(&mut sample.has_voted)
-                .for_each(|(index, has_voted)| *has_voted |= contains_index(&bitmap, index));
+            let (_, listed) = sample.finality.take().expect("a due sample is final");
+            sample
+                .has_voted
+                .iter_mut()
+                .zip(listed)
+                .for_each(|(has_voted, is_listed)| *has_voted |= is_listed);
             for (index, has_voted) in sample.iterate_votes(&self.committee) {
                 self.members[index].missed_vote_count += u64::from(!has_voted);
             }
@@ -245,15 +232,17 @@ mod tests {
         for (&height, (vote_count, bitmap)) in
             heights.iter().zip([(3, 0b0111), (3, 0b0111), (1, 0b0111), (3, 0b1011), (3, 0b0111)])
         {
-            (0..vote_count)
-                .for_each(|index| activity.record_vote(&context, (committee, index), Height(height), true));
+            activity.open_sample(&context, committee, Height(height));
+            (0..vote_count).for_each(|index| {
+                activity.record_vote(context.now, &fixture.get_peer(index), Height(height))
+            });
             let body = CertificateBody { height, signer_bitmap: vec![bitmap], ..body.clone() };
             activity.record_final(Duration::ZERO, committee, &body);
         }
-        activity.record_late_vote(VOTE_TIMEOUT, &fixture.get_peer(3), Height(heights[0]));
+        activity.record_vote(VOTE_TIMEOUT, &fixture.get_peer(3), Height(heights[0]));
         activity.close_samples(VOTE_TIMEOUT, |_, _| {});
         assert_eq!(activity.compute_participation(committee), [None; 4]);
-        activity.record_late_vote(VOTE_TIMEOUT + MILLISECOND, &fixture.get_peer(3), Height(heights[1]));
+        activity.record_vote(VOTE_TIMEOUT + MILLISECOND, &fixture.get_peer(3), Height(heights[1]));
         activity.close_samples(VOTE_TIMEOUT + MILLISECOND, |_, _| {});
         assert_eq!(activity.compute_participation(committee), [1.0, 1.0, 1.0, 0.5].map(Some));
         assert_eq!([0, 3].map(|index| activity.count_missed_votes(&fixture.get_peer(index))), [0, 2]);
@@ -268,11 +257,15 @@ mod tests {
             list_vote_witnesses(&context, committee, Height(*height)).contains(&context.own_peer)
         };
         let height = (1..).find(is_sampled).unwrap();
-        activity.record_vote(&context, (committee, 0), Height(height), true);
+        let mut record_vote = |index, height| {
+            activity.open_sample(&context, committee, Height(height));
+            activity.record_vote(context.now, &fixture.get_peer(index), Height(height));
+        };
+        record_vote(0, height);
         for later_height in (height + 1..).filter(is_sampled).take(2 * MAX_OPEN_SAMPLE_COUNT) {
-            activity.record_vote(&context, (committee, 3), Height(later_height), true);
+            record_vote(3, later_height);
         }
-        (1..4).for_each(|index| activity.record_vote(&context, (committee, index), Height(height), true));
+        (1..4).for_each(|index| record_vote(index, height));
         let body = fixture.create_final(1).into_inner().body;
         activity.record_final(
             Duration::ZERO,

@@ -8,7 +8,7 @@ mod offenses;
 mod proof;
 mod reports;
 
-pub(crate) use activity::{Activity, list_vote_witnesses};
+pub(crate) use activity::{Activity, list_vote_witnesses, shows_submission};
 pub(crate) use attendance::Attendance;
 pub(crate) use chain_feed::ChainFeed;
 pub(crate) use offenses::{EvidenceStored, Offenses};

@@ -6,6 +6,8 @@ use pelagic_segment::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, Fingerprin
 use pelagic_types::bytes::Hash;
 use pelagic_types::identifiers::PeerId;
 
+use super::answers::ValidTallies;
+use super::chunk_cache::CachedChunk;
 use crate::job::JobResult;
 
 /// One job reads at most this many chunks, so that it delays the other storage jobs by a few milliseconds.
@@ -28,12 +30,16 @@ pub(crate) enum SegmentResult {
         epoch: u64,
         root: Option<Hash>,
     },
-    /// The report of an own proposal with its encoded tallies, unless too few are valid. Each invalid one has its witness.
+    /// The `valid` ones of the received tallies of `epoch`, and who has sent another.
+    AnswersVerified {
+        epoch: u64,
+        valid: ValidTallies,
+        invalid_senders: Vec<PeerId>,
+    },
+    /// The report of an own proposal, with its encoded tallies.
     ReportBuilt {
         segment: u64,
-        epoch: u64,
-        report: Option<(ParticipationBody, Vec<u8>)>,
-        invalid_witnesses: Vec<(u16, PeerId)>,
+        report: (ParticipationBody, Vec<u8>),
     },
     /// The report of the review with this transfer, unless its tallies are invalid or `lacks_record`.
     TalliesChecked {
@@ -59,8 +65,14 @@ pub(crate) enum SegmentResult {
 pub(crate) enum TransferOutcome {
     /// The chunks that the store holds, and the others, with the fingerprints of its own records if it has them all.
     Compared { held: Vec<CheckedChunk>, absent: Vec<(Chunk, Option<Fingerprints>)> },
-    /// The verdict on the response of `peer`. There is none if a difference does not yield the chunk.
-    Verified { peer: PeerId, first_height: u64, verdict: Option<Result<AcceptedChunk, ChunkError>> },
+    /// The verdict on the response of `peer`. There is none if a difference does not yield the chunk. A review
+    /// that accepts it has the `reviewed_chunk`.
+    Verified {
+        peer: PeerId,
+        first_height: u64,
+        verdict: Option<Result<AcceptedChunk, ChunkError>>,
+        reviewed_chunk: Option<CachedChunk>,
+    },
 }
 
 impl JobResult for SegmentResult {}

@@ -2,6 +2,8 @@
 //!
 //! Nothing here is journaled, and no height waits for it. Every step is repeated until the segment has a stored seal.
 
+mod answers;
+mod chunk_cache;
 mod copier;
 mod jobs;
 mod proposer;
@@ -15,8 +17,10 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use chunk_cache::ChunkCache;
 use copier::{Copier, Needs};
 pub(crate) use jobs::SegmentResult;
+use jobs::TransferOutcome;
 use pelagic_certificate::Certificate;
 use pelagic_safety::finality::Ledger;
 use pelagic_segment::{SegmentFile, SegmentLayout};
@@ -52,6 +56,7 @@ pub(crate) struct Segments {
     copier: Copier,
     proposer: Proposer,
     reviewer: Reviewer,
+    reviewed_chunks: ChunkCache,
     tallies: Tallies,
 }
 
@@ -75,6 +80,7 @@ impl Segments {
             copier: Copier::default(),
             proposer: Proposer::default(),
             reviewer: Reviewer::default(),
+            reviewed_chunks: ChunkCache::default(),
             tallies: Tallies::new(context.genesis.schedule),
         })
     }
@@ -107,7 +113,12 @@ impl Segments {
         replica: &mut Replica,
         compute_scores: impl Fn(u64) -> Option<Vec<u8>>,
     ) {
-        self.tallies.advance_epochs(context, replica, compute_scores);
+        self.tallies.advance_epochs(context, replica, &self.sealed, compute_scores);
+    }
+
+    /// See [`Tallies::has_pending_tally`].
+    pub fn has_pending_tally(&self) -> bool {
+        self.tallies.has_pending_tally()
     }
 
     /// Continues the copies, proposals and reviews. Returns the heights that the backfill by signatures must leave to it.
@@ -142,7 +153,7 @@ impl Segments {
             }
         }
         self.proposer.advance_proposals(context, replica, &turns, &mut self.tallies, &due);
-        self.reviewer.advance_reviews(context, replica, downloader, &mut self.tallies);
+        self.reviewer.advance_reviews(context, replica, downloader, &turns, &mut self.tallies);
         incomplete.remove(ended_count..=u64::MAX);
         let sealed = self.copier.select_repairable(&self.sealed, &incomplete);
         let segments =
@@ -194,6 +205,9 @@ impl Segments {
             SegmentMessage::Tally { epoch, tally } => {
                 self.tallies.handle_answer(context, &peer, epoch, tally)
             }
+            SegmentMessage::OmittedTallies { epoch, tallies } => {
+                self.tallies.handle_omitted(context.now, peer, epoch, tallies)
+            }
             SegmentMessage::LeaverTally { epoch, tally } => {
                 // Any guest can send this, so only a new tally causes a control pass.
                 self.tallies.handle_answer(context, &peer, epoch, Some(tally));
@@ -202,6 +216,11 @@ impl Segments {
         }
         context.schedule_control();
         Ok(())
+    }
+
+    /// Returns the response to `request`, if a review has recently verified its chunk.
+    pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
+        self.reviewed_chunks.encode_difference(request)
     }
 
     /// Handles the `payload` that `peer` served in `duration`.
@@ -242,19 +261,21 @@ impl Segments {
                 }
             }
             SegmentResult::RootRead { epoch, root } => self.tallies.handle_root(epoch, root),
-            SegmentResult::ReportBuilt { segment, epoch, report, invalid_witnesses } => {
-                self.proposer.handle_report(segment, report);
-                for (witness, peer) in invalid_witnesses {
-                    self.tallies.discard_tally(epoch, witness);
-                    context.report_misbehavior(peer, Misbehavior::InvalidTally(segment));
-                }
+            SegmentResult::AnswersVerified { epoch, valid, invalid_senders } => {
+                self.tallies.handle_verification(context, epoch, valid, invalid_senders)
             }
+            SegmentResult::ReportBuilt { segment, report } => self.proposer.handle_report(segment, report),
             SegmentResult::TalliesChecked { transfer_id, report, lacks_record } => {
                 self.reviewer.handle_report(context, transfer_id, report, lacks_record)
             }
             SegmentResult::SealRead { segment, seal } => self.copier.handle_own_seal(context, segment, seal),
             SegmentResult::SealStored { segment } => self.record_seal(segment),
-            SegmentResult::Transferred { transfer_id, outcome } => {
+            SegmentResult::Transferred { transfer_id, mut outcome } => {
+                if let TransferOutcome::Verified { reviewed_chunk, .. } = &mut outcome
+                    && let Some(chunk) = reviewed_chunk.take()
+                {
+                    self.reviewed_chunks.insert_chunk(chunk);
+                }
                 let mut transfers = self.iterate_transfers();
                 return transfers.find(|transfer| transfer.get_id() == transfer_id)?.handle_outcome(
                     context,

@@ -32,6 +32,8 @@ struct Proposal {
     chunks: Vec<Chunk>,
     /// The participation report that names its manifest, and the encoded tallies that yield it.
     report: Option<(ParticipationBody, Vec<u8>)>,
+    /// How often that report has been replaced by one with more tallies. Each replacement gets twice the time.
+    replacement_count: u32,
     is_job_running: bool,
     collection: Option<Collection>,
 }
@@ -79,6 +81,13 @@ impl Proposer {
             if proposal.is_job_running {
                 continue;
             }
+            if let (Some(collection), Some((report, _))) = (&proposal.collection, &proposal.report)
+                && context.now >= collection.repeat_at
+                && tallies.count_valid(report.epoch) > report.witness_count.into()
+            {
+                (proposal.collection, proposal.report) = (None, None);
+                proposal.replacement_count += 1;
+            }
             if proposal.collection.as_ref().is_none_or(|collection| collection.report.is_none()) {
                 // The tallies arrive while the records are hashed.
                 let evidence = tallies.poll_evidence(context, segment, turns.get_turn_duration());
@@ -106,7 +115,7 @@ impl Proposer {
                     signatures: BTreeMap::new(),
                     is_combined: false,
                     repeat_at: context.now,
-                    repeat_count: 0,
+                    repeat_count: proposal.replacement_count.min(MAX_DOUBLING_COUNT),
                 });
             }
             let Some(collection) = &mut proposal.collection else { continue };
@@ -129,10 +138,9 @@ impl Proposer {
     }
 
     /// Must be called for each [`SegmentResult::ReportBuilt`]. A report replaces the proposal without one.
-    pub fn handle_report(&mut self, segment: u64, report: Option<(ParticipationBody, Vec<u8>)>) {
+    pub fn handle_report(&mut self, segment: u64, report: (ParticipationBody, Vec<u8>)) {
         let Some(proposal) = self.proposals.get_mut(&segment) else { return };
-        proposal.collection.take_if(|_| report.is_some());
-        (proposal.is_job_running, proposal.report) = (false, report);
+        (proposal.is_job_running, proposal.report, proposal.collection) = (false, Some(report), None);
     }
 
     /// Takes in the `signature` of `peer` on the digest under the sharing.
@@ -192,23 +200,19 @@ impl Proposal {
     }
 }
 
-/// Verifies `tallies`, and builds the report of the valid ones that names `manifest`.
+/// Builds the report of the valid and sufficient `tallies` that names `manifest`.
 fn spawn_report_job(
     context: &mut Context,
     manifest: &Manifest,
     (epoch, committee): (u64, Arc<Committee>),
-    mut tallies: TallySet,
+    tallies: TallySet,
 ) {
-    let (segment, genesis_hash) = (manifest.get_segment(), context.genesis.hash);
-    let manifest_digest = manifest.compute_digest(&context.genesis.chain_id);
+    let (segment, manifest_digest) =
+        (manifest.get_segment(), manifest.compute_digest(&context.genesis.chain_id));
     context.spawn_job(JobQueue::Arithmetic, move |_| {
-        let invalid = tallies.0.extract_if(.., |witness, tally| {
-            !tally.verify_signature(&genesis_hash, epoch, &committee, *witness)
-        });
-        let invalid_witnesses = invalid.map(|(witness, _)| (witness, committee.get_peer(witness))).collect();
         let report =
-            tallies.build_report(epoch, &committee, manifest_digest).map(|report| (report, tallies.encode()));
-        Ok(SegmentResult::ReportBuilt { segment, epoch, report, invalid_witnesses })
+            tallies.build_report(epoch, &committee, manifest_digest).expect("`tallies` are sufficient");
+        Ok(SegmentResult::ReportBuilt { segment, report: (report, tallies.encode()) })
     });
 }
 

@@ -13,6 +13,7 @@ use pelagic_types::store::read_stored_certificate;
 
 use super::SEALING_WINDOW;
 use super::jobs::SegmentResult;
+use super::schedule::Turns;
 use super::tallies::Tallies;
 use super::transfer::{DownloadWindow, Transfer};
 use crate::context::Context;
@@ -71,6 +72,7 @@ impl Reviewer {
         let is_same_segment =
             |index: &&usize| self.reviews[**index].get_segment() == request.manifest.get_segment();
         let oldest = indices.iter().min_by_key(|index| self.reviews[**index].protected_until);
+        let mut transfer = None;
         if let Some(&index) =
             indices.iter().find(is_same_segment).or(oldest.filter(|_| indices.len() >= SEALING_WINDOW.0))
         {
@@ -85,13 +87,18 @@ impl Reviewer {
             {
                 return;
             }
-            self.reviews.remove(index);
+            // A proposal that only adds tallies needs no second download. A running check is found by its transfer.
+            let replaced = self.reviews.remove(index).filter(|review| {
+                review.request.manifest == request.manifest
+                    && !matches!(review.report, ReportState::Submitted)
+            });
+            transfer = replaced.and_then(|review| review.transfer);
         }
         self.reviews.push_back(Review {
             request,
             is_requested: true,
             protected_until: now + turn_duration,
-            transfer: None,
+            transfer,
             report: ReportState::Unchecked,
         });
     }
@@ -137,6 +144,7 @@ impl Reviewer {
         context: &mut Context,
         replica: &Replica,
         downloader: &mut Downloader,
+        turns: &Turns,
         tallies: &mut Tallies,
     ) {
         self.reviews.retain(|review| {
@@ -148,7 +156,7 @@ impl Reviewer {
             if review.transfer.as_ref().and_then(Transfer::find_proofs).is_some() {
                 self.is_checking_tallies =
                     self.is_checking_tallies || review.start_tally_check(context, tallies);
-                review.send_signature(context, replica, tallies);
+                review.answer_proposal(context, replica, turns, tallies);
             } else if active_count < ACTIVE_REVIEW_COUNT {
                 active_count += 1;
                 let transfer = review.transfer.get_or_insert_with(|| {
@@ -204,17 +212,36 @@ impl Review {
         true
     }
 
-    /// Answers the last proposal, unless the signer cannot yet, or it omits a report that may still come (G4).
-    fn send_signature(&mut self, context: &mut Context, replica: &Replica, tallies: &Tallies) {
+    /// Answers the last proposal, unless the signer cannot yet, or it omits a report that may still come. A report that omits
+    /// tallies is answered with those (G4).
+    fn answer_proposal(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        turns: &Turns,
+        tallies: &mut Tallies,
+    ) {
         let ReviewRequest { proposer, ref manifest, sharing, start_time, .. } = self.request;
         let segment = manifest.get_segment();
         let report = match (&self.report, &self.request.tallies) {
+            _ if !self.is_requested => return,
             (ReportState::Checked(report), _) => Some(report),
             (_, None) if !tallies.awaits_report(context, segment, start_time) => None,
             _ => return,
         };
-        if self.is_requested
-            && let Some(proofs) = self.transfer.as_ref().and_then(Transfer::find_proofs)
+        if let Some(report) = report {
+            let Some(omitted) = tallies.poll_omitted(context, report, start_time, turns.get_turn_duration())
+            else {
+                return;
+            };
+            if !omitted.is_empty() {
+                self.is_requested = false;
+                let message =
+                    SegmentMessage::OmittedTallies { epoch: report.get_body().epoch, tallies: omitted };
+                return context.send_message([proposer], message);
+            }
+        }
+        if let Some(proofs) = self.transfer.as_ref().and_then(Transfer::find_proofs)
             && let Some((digest, signature)) =
                 replica.get_signer().sign_manifest(manifest, proofs, report, &sharing)
         {

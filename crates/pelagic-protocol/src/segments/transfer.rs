@@ -15,6 +15,7 @@ use pelagic_types::message::Request;
 use pelagic_types::store::StoredSegments;
 use rangemap::RangeInclusiveSet;
 
+use super::chunk_cache::CachedChunk;
 use super::jobs::{JOB_CHUNK_COUNT, SegmentResult, TransferOutcome};
 use crate::context::Context;
 use crate::job::JobQueue;
@@ -194,9 +195,14 @@ impl Transfer {
                     .filter(|bytes| chunk.matches_bytes(bytes)),
                 false => Some(payload),
             };
-            let verdict =
-                bytes.map(|bytes| chunk.accept_bytes(store, &anchor, &bytes, trust, &mut rng)).transpose()?;
-            Ok(TransferOutcome::Verified { peer, first_height: chunk.first_height, verdict })
+            let verdict = bytes
+                .as_ref()
+                .map(|bytes| chunk.accept_bytes(store, &anchor, bytes, trust, &mut rng))
+                .transpose()?;
+            let reviewed_chunk = bytes
+                .filter(|_| trust == ChunkTrust::Signatures && matches!(verdict, Some(Ok(_))))
+                .map(|bytes| CachedChunk::new(Bytes(chunk.hash), bytes));
+            Ok(TransferOutcome::Verified { peer, first_height: chunk.first_height, verdict, reviewed_chunk })
         });
     }
 
@@ -232,7 +238,7 @@ impl Transfer {
             TransferOutcome::Verified { verdict: Some(Err(ChunkError::Conflict(pair))), .. } => {
                 return Some(*pair);
             }
-            TransferOutcome::Verified { peer, first_height, verdict } => {
+            TransferOutcome::Verified { peer, first_height, verdict, .. } => {
                 let absent = self.absent.get_mut(&first_height)?;
                 // A fingerprint can collide, so only the whole chunk shows whether a source lies.
                 (absent.fingerprints, absent.holder, absent.is_verifying) = (None, None, false);

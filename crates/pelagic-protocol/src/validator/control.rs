@@ -105,6 +105,7 @@ impl Validator {
             peers: &self.peers,
             is_recovering: self.catch_up.is_recovering(),
             is_in_roster: self.readiness.is_in_roster(&self.context, self.replica.get_log()),
+            has_pending_tally: self.catch_up.segments.has_pending_tally(),
         }
     }
 

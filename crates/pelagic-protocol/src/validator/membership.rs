@@ -24,6 +24,8 @@ pub(super) struct MembershipView<'a> {
     pub is_recovering: bool,
     /// Whether the next roster lists this validator, by its own chain node or by `f + 1` members.
     pub is_in_roster: bool,
+    /// See [`DeletionFacts::has_pending_tally`].
+    pub has_pending_tally: bool,
 }
 
 impl MembershipView<'_> {
@@ -82,6 +84,7 @@ impl Membership {
             is_listed: view.is_certifying() || view.is_incoming(),
             has_keys: view.replica.get_signer().get_keys().has_keys(),
             has_successors: self.retirement.has_successors(),
+            has_pending_tally: view.has_pending_tally,
         };
         facts.can_delete_data()
     }

@@ -21,7 +21,7 @@ impl Validator {
         let certificates = replica.take_unstored();
         if !certificates.is_empty() {
             for certificate in &certificates {
-                self.observer.observe_final(context, replica, &certificate.body);
+                self.observer.observe_final(context, replica, &self.certifier, &certificate.body);
             }
             context.push_effect(Effect::StoreHistory(certificates));
             let unlinked = replica.take_unlinked();

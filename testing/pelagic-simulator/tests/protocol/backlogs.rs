@@ -49,13 +49,22 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
         ..Parameters::new_fault_free(1)
     });
     stop_chain_at(&mut simulation, 3);
-    let [(_, single_count), (duration, burst_count)] =
-        [1, 40].map(|count| measure_burst(&mut simulation, count));
+    let (_, single_count) = measure_burst(&mut simulation, 1);
+    let traffic = record_traffic(&mut simulation, |_| true);
+    let (duration, burst_count) = measure_burst(&mut simulation, 40);
+    let is_late_vote = |(_, message): &(Envelope, Message)| matches!(message, Message::LateVote { .. });
+    let late_vote_count = traffic.take().into_iter().filter(is_late_vote).count() as u64 / 40;
     println!(
         "the burst takes {duration:?} and {burst_count} messages per height; one block takes {single_count}"
     );
     // Each of the 13 members sends to three collectors per step, and gets one outcome.
-    assert!(duration < LATENCY_LIMIT && burst_count <= 13 * 3 * 4 && 5 * burst_count < 3 * single_count);
+    assert!(
+        duration < LATENCY_LIMIT
+            && burst_count - late_vote_count <= 13 * 3 * 4
+            && 5 * burst_count < 3 * single_count
+    );
+    // Only the four outside the bitmap tell the witness.
+    assert!(late_vote_count <= 4);
 }
 
 /// C11: before the first height, the coalition takes every lease of the partial signatures and receipts.

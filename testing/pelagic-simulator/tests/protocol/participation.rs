@@ -1,13 +1,18 @@
 //! The participation reports in the seals (S19, G4).
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_certificate::ParticipationBody;
 use pelagic_dishonest::Behavior;
+use pelagic_protocol::types::bytes::Hash;
 use pelagic_protocol::types::message::{AgreementMessage, Message, SegmentMessage, Subject};
 use pelagic_protocol::types::statement::{Statement, contains_index};
 use pelagic_protocol::types::store::StoredSegments;
-use pelagic_segment::Seal;
+use pelagic_protocol::types::tally::TallySet;
+use pelagic_segment::{Manifest, Seal};
 use pelagic_simulator::{Geography, Parameters, Role, Simulation};
 
 use crate::support::*;
@@ -130,18 +135,22 @@ fn rolling_restart_keeps_every_witness_and_one_that_was_mostly_down_abstains() {
     assert!((10..=30).contains(&report.scores[6]), "member 6 ran for a fifth of the epoch: {report:?}");
 }
 
+/// Runs until just before the first handoff of four members, and returns its leaver and the others. No later one has a leaver.
+fn wait_for_leaver(simulation: &mut Simulation) -> (usize, [usize; 3]) {
+    wait_for_height(simulation, EPOCH_LENGTH - 1);
+    simulation.parameters.churn_probability = 0.0;
+    let [members, successors] =
+        [0, 1].map(|epoch| simulation.list_members(simulation.get_committee(epoch).unwrap()));
+    let (stayers, leavers): (Vec<usize>, Vec<usize>) =
+        members.into_iter().partition(|index| successors.contains(index));
+    (leavers[0], stayers.try_into().expect("the roster replaces one member"))
+}
+
 /// One of four members leaves and gets no request, and one withholds its tally, so the report needs the leaver to send its own.
 #[test]
 fn leavers_are_witnesses_and_joiners_and_new_disks_serve_earlier_reports() {
     let mut simulation = Simulation::new(Parameters { churn_probability: 1.0, ..create_parameters(4) });
-    wait_for_height(&mut simulation, EPOCH_LENGTH - 1);
-    let list_members =
-        |simulation: &Simulation, epoch| simulation.list_members(simulation.get_committee(epoch).unwrap());
-    let (members, successors) = (list_members(&simulation, 0), list_members(&simulation, 1));
-    let leaver = *members.iter().find(|index| !successors.contains(index)).unwrap();
-    let stayers = Vec::from_iter(members.into_iter().filter(|index| successors.contains(index)));
-    let [withholder, observer, rebuilt] = stayers[..] else { panic!("the roster replaces one member") };
-    simulation.parameters.churn_probability = 0.0;
+    let (leaver, [withholder, observer, rebuilt]) = wait_for_leaver(&mut simulation);
     simulation.set_message_filter(move |envelope| {
         (envelope.sender != withholder && envelope.recipient != leaver)
             || !matches!(Message::decode(&envelope.payload), Ok(Message::Segment(_)))
@@ -173,7 +182,7 @@ fn epoch_that_carries_over_has_a_report() {
 #[test]
 fn late_tallies_still_make_a_report_and_lost_ones_delay_only_the_seal() {
     let mut simulation = Simulation::new(create_parameters(4));
-    let is_no_tally = |message: &Message| !matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Tally { .. }));
+    let is_no_tally = |message: &Message| !is_tally(message);
     record_traffic(&mut simulation, is_no_tally);
     wait_for_height(&mut simulation, EPOCH_LENGTH + 15);
     assert!((0..4).all(|index| read_seal(&simulation, index, 0).is_none()));
@@ -183,6 +192,10 @@ fn late_tallies_still_make_a_report_and_lost_ones_delay_only_the_seal() {
     assert_eq!(wait_for_report(&mut simulation, 0, 1), None);
     assert!(simulation.get_final_height() < Some(3 * EPOCH_LENGTH), "the seal follows the next epoch's end");
     assert_eq!(simulation.get_counter("late_heights"), 0);
+}
+
+fn is_tally(message: &Message) -> bool {
+    matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Tally { .. }))
 }
 
 fn is_vote(message: &Message) -> bool {
@@ -224,6 +237,133 @@ fn backlogs_lower_no_score() {
         simulation.withhold_blocks(30);
     }
     assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().scores, [100; 10]);
+}
+
+/// The blocks of a batch follow each other so quickly that only the distant members lag, and skip the witnesses (C1).
+#[test]
+fn members_that_lag_alone_score_100() {
+    for spacing_ms in [20, 40] {
+        let parameters = Parameters { max_backlog: 0, epoch_length: 160, ..create_parameters(10) };
+        let mut simulation = Simulation::new(Parameters { geography: Geography::EightSites, ..parameters });
+        wait_until(&mut simulation, |simulation| {
+            simulation.nodes.iter().all(|node| node.get_status().is_some_and(|status| status.has_share))
+        });
+        let mut parent_hash = Hash::ZERO;
+        for height in 1..=192 {
+            let block = create_block(height, height, height as u8, parent_hash);
+            parent_hash = block.block_hash;
+            submit_to_all(&mut simulation, block);
+            simulation.advance_time(Duration::from_millis(if height % 32 == 0 {
+                10_000
+            } else {
+                spacing_ms
+            }));
+        }
+        assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().scores, [100; 10], "{spacing_ms} ms");
+    }
+}
+
+/// A vote beyond view 0 needs no block from the chain node (S1).
+#[test]
+fn member_without_blocks_scores_0_on_a_chain_with_forks() {
+    let mut simulation = Simulation::new(Parameters { fork_probability: 0.5, ..create_parameters(7) });
+    simulation.nodes[6].block_delay = Some(Duration::from_secs(3600));
+    assert_eq!(wait_for_report(&mut simulation, 0, 1).unwrap().scores, [100, 100, 100, 100, 100, 100, 0]);
+}
+
+/// The report needs the leaver's tally, whose first copies are lost.
+#[test]
+fn leaver_keeps_its_data_until_its_tally_is_in_a_report() {
+    let mut simulation = Simulation::new(Parameters { churn_probability: 1.0, ..create_parameters(4) });
+    let (leaver, [withholder, observer, _]) = wait_for_leaver(&mut simulation);
+    let set_filter = |simulation: &mut Simulation, is_leaver_heard: bool| {
+        simulation.set_message_filter(move |envelope| {
+            (envelope.sender != withholder && (envelope.sender != leaver || is_leaver_heard))
+                || !matches!(Message::decode(&envelope.payload), Ok(Message::Segment(_)))
+        })
+    };
+    let can_delete_data = |simulation: &Simulation| {
+        simulation.nodes[leaver].get_status().is_none_or(|status| status.can_delete_data)
+    };
+    set_filter(&mut simulation, false);
+    assert!(!simulation.run_until(Duration::from_secs(6), can_delete_data));
+    set_filter(&mut simulation, true);
+    wait_until(&mut simulation, can_delete_data);
+    assert!(simulation.get_final_height() < Some(EPOCH_LENGTH * 3 / 2), "the leaver awaited the timeout");
+    assert_eq!(wait_for_report(&mut simulation, observer, 0).unwrap().scores, [100; 4]);
+}
+
+/// One honest witness gets no vote of one member. With that tally and its own, a dishonest proposer has a median of 0.
+#[test]
+fn proposer_that_selects_the_worst_tallies_gets_no_signature() {
+    let faulty_roles = vec![Role::Dishonest(Behavior::FalseTallies)];
+    let mut simulation =
+        Simulation::new(Parameters { faulty_roles, epoch_length: 32, ..create_parameters(4) });
+    let correct = Vec::from_iter((0..4).filter(|index| simulation.nodes[*index].role == Role::Correct));
+    let [victim, witness, observer] = correct[..] else { panic!("three members are correct") };
+    simulation.nodes[victim].block_delay = Some(Duration::from_millis(600));
+    let messages = Rc::new(RefCell::new(Vec::new()));
+    let recorded_messages = messages.clone();
+    simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload) {
+        Ok(Message::Segment(message)) => {
+            recorded_messages.borrow_mut().push(*message);
+            true
+        }
+        Ok(message) if is_vote(&message) || matches!(message, Message::LateVote { .. }) => {
+            (envelope.sender, envelope.recipient) != (victim, witness)
+        }
+        _ => true,
+    });
+    let (genesis, mut lowering_digests) = (simulation.genesis.clone(), BTreeSet::new());
+    let (chain_id, committee) = (&genesis.chain_id, &genesis.committee);
+    // Returns the digest of a proposal whose valid tallies lower the score of `victim`.
+    let find_lowering_digest = |segment: u64, manifest: &[u8], tallies: &[u8]| {
+        let (manifest, _) =
+            Manifest::decode(&genesis.schedule.get_segment_layout(), segment, manifest).ok()?;
+        let tallies = TallySet::decode(tallies, 4)?;
+        let report = tallies.build_report(segment, committee, manifest.compute_digest(chain_id))?;
+        let is_valid = (tallies.0.iter())
+            .all(|(index, tally)| tally.verify_signature(&genesis.hash, segment, committee, *index));
+        (is_valid && report.scores[victim] < 100)
+            .then(|| manifest.compute_seal_digest(chain_id, Some(&report)))?
+    };
+    for epoch in 0.. {
+        assert_eq!(wait_for_report(&mut simulation, observer, epoch).unwrap().scores[victim], 100);
+        for message in messages.take() {
+            match message {
+                SegmentMessage::Proposal { segment, manifest, tallies: Some(tallies), .. } => {
+                    lowering_digests.extend(find_lowering_digest(segment, &manifest, &tallies))
+                }
+                SegmentMessage::Signature { digest, .. } => {
+                    assert!(
+                        !lowering_digests.contains(&digest.0),
+                        "the worst tally of epoch {epoch} is signed"
+                    )
+                }
+                _ => {}
+            }
+        }
+        if !lowering_digests.is_empty() {
+            return;
+        }
+        assert!(epoch < 200, "the dishonest member has proposed no selection");
+    }
+}
+
+/// The reviewers refuse a report without that tally, so they must supply it.
+#[test]
+fn witness_that_answers_only_the_reviewers_does_not_suppress_the_report() {
+    let mut simulation = Simulation::new(create_parameters(7));
+    let first_link = Cell::new(None);
+    simulation.set_message_filter(move |envelope| {
+        let link = (envelope.sender, envelope.recipient);
+        !Message::decode(&envelope.payload).is_ok_and(|message| is_tally(&message)) || {
+            first_link.set(first_link.get().or(Some(link)));
+            first_link.get() != Some(link)
+        }
+    });
+    assert_eq!(wait_for_report(&mut simulation, 0, 0).unwrap().witness_count, 7);
+    assert!(simulation.get_final_height() < Some(EPOCH_LENGTH + 16), "a later proposer made the report");
 }
 
 /// Expected to fail: "An absence during a stall" in docs/known-issues.md.

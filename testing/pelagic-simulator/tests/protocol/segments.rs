@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pelagic_certificate::Certificate;
 use pelagic_dishonest::Behavior;
-use pelagic_protocol::types::message::{Message, Request};
+use pelagic_protocol::types::message::{Message, Request, SegmentMessage};
 use pelagic_protocol::types::store::StoredSegments;
 use pelagic_protocol::{Input, StatusReport, UnreadyReason};
 use pelagic_segment::Seal;
@@ -72,6 +72,39 @@ fn check_seals_of_variants(max_latency_ms: u64) -> bool {
         |message: &Message| matches!(message, Message::Request(Request::Chunk { fingerprints: None, .. }));
     assert!(!traffic.take().iter().any(|(_, message)| is_whole_chunk(message)));
     (1..=ARCHIVE_END).any(has_variants)
+}
+
+/// One member proposes, and its link carries only one copy of a chunk that no other member has stored.
+#[test]
+fn reviewers_serve_each_other_the_chunks_of_a_proposal() {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 10,
+        epoch_length: 60,
+        max_latency: Duration::from_millis(150),
+        faulty_roles: vec![Role::Dishonest(Behavior::EquivocatingCollector); 3],
+        ..Parameters::new_fault_free(1)
+    });
+    let is_proposal = |message: &Message| matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Proposal { .. }));
+    let correct = Vec::from_iter((0..10).filter(|index| simulation.nodes[*index].role == Role::Correct));
+    record_traffic(&mut simulation, move |message| !is_proposal(message));
+    stop_chain_at(&mut simulation, 60);
+    let read_records = |index: usize| {
+        Vec::from_iter((1..=60).map(|height| simulation.nodes[index].read_certificate(height)))
+    };
+    let is_unique =
+        |index: &usize| (0..10).filter(|other| read_records(*other) == read_records(*index)).count() == 1;
+    let proposer = correct.iter().copied().find(is_unique).expect("a member has its own variants");
+    let mut served_reviewer = None;
+    simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload) {
+        Ok(Message::Response { request: Request::Chunk { .. }, .. }) if envelope.sender == proposer => {
+            *served_reviewer.get_or_insert(envelope.recipient) == envelope.recipient
+        }
+        Ok(message) => !is_proposal(&message) || envelope.sender == proposer,
+        Err(_) => true,
+    });
+    let is_sealed = |simulation: &Simulation| get_status(simulation, proposer).unsealed_segment_count == 0;
+    assert!(simulation.run_until(Duration::from_secs(400), is_sealed));
+    assert_served_seal(&simulation, proposer, 0);
 }
 
 #[test]

@@ -77,6 +77,12 @@ impl Certifier {
         &self.collector
     }
 
+    /// Returns whether `peer` has been sent a vote of view 0 at `height`, until [`Self::close_positions`] closes that.
+    pub fn has_sent_first_vote(&self, height: Height, peer: &PeerId) -> bool {
+        let state = self.positions.get(&Position::Height(height));
+        state.is_some_and(|state| state.first_vote_recipients.contains(peer))
+    }
+
     /// Returns whether no height is in progress.
     pub fn is_idle(&self) -> bool {
         self.positions.is_empty()

@@ -46,6 +46,8 @@ pub(super) struct PositionState {
     reconnected_peers: BTreeSet<PeerId>,
     /// The current signatures, and who has been sent each.
     sent: Vec<(SigningRequest, Vec<PeerId>)>,
+    /// The members that have been sent a vote of view 0.
+    pub first_vote_recipients: BTreeSet<PeerId>,
     /// When this validator first signed a vote, the certificate and the receipt.
     step_times: [Option<Duration>; 3],
     opened_at: Option<Duration>,
@@ -406,6 +408,9 @@ impl PositionState {
                 let delivery =
                     Delivery { recipients: recipients.clone(), outcomes, sources: sources.clone(), is_retry };
                 if replica.request_signature(context, &request, delivery) {
+                    if matches!(request, SigningRequest::Vote(Vote { view: View(0), .. })) {
+                        self.first_vote_recipients.extend(&recipients);
+                    }
                     covered.extend(recipients);
                     self.step_times[step as usize].get_or_insert(context.now);
                     collector.record_own_signature(context, position, step, &sources);
