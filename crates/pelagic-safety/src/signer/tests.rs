@@ -3,6 +3,7 @@ use pelagic_types::record::InstanceRecord;
 
 use super::*;
 use crate::migration::convert_records;
+use crate::readiness::SettlementPhase;
 use crate::test_support::{Fixture, SHARING, create_position};
 
 /// A signer with its ledger and its durable journal.
@@ -370,6 +371,13 @@ fn signs_only_in_the_epochs_whose_committees_have_answered() {
         });
         assert_eq!(verdicts, expected);
         let vote = votes[usize::from(unanswered_log.is_some())];
+        if unanswered_log.is_none() {
+            assert!(!harness.signer.cast_vote(vote.instance, vote.value), "S17: the journal was lost");
+            harness
+                .signer
+                .reservations
+                .observe_settlement(SettlementPhase::Settled { head: Default::default() });
+        }
         assert_eq!(harness.signer.cast_vote(vote.instance, vote.value), unanswered_log.is_none());
         assert_eq!(harness.signer.has_intact_journal(), unanswered_log.is_none());
     }

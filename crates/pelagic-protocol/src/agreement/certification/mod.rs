@@ -373,7 +373,9 @@ impl Certifier {
         self.is_lagging = pending_count > max_pending_count;
         context.set_lagging(self.is_lagging);
         self.collector.update_saturation(context);
-        let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
+        // A recovery can end below heights that were final before it.
+        let is_first_height = final_height
+            <= *self.recovered_height.get_or_insert(replica.get_ledger().get_highest_final_height());
         let run_length = if self.is_lagging {
             compute_run_length(replica.get_schedule().round_interval, pending_count, admitted_depth)
         } else {
