@@ -48,6 +48,8 @@ contract TestEndpoint {
         }
         if (behavior == 5) return 0;
         if (behavior == 6) require(gasleft() > 900_000);
+        // Behavior 8 passes only the estimate of a retry, whose priority fee is 1 wei.
+        if (behavior == 8) require(tx.gasprice == block.basefee + 1);
         if (behavior == 7 && receiptCounts[id] == 0 && replayData.length > 0) {
             receiptCounts[id]++;
             (bool isSuccess,) = msg.sender.call(replayData);

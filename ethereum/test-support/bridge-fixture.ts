@@ -38,6 +38,7 @@ export const PAYLOADS = {
   returnWrongSelector: "0x05",
   requireMuchGas: "0x06",
   reenter: "0x07",
+  acceptOnlyRetryEstimate: "0x08",
 } as const;
 
 const endpointSource = readFileSync(new URL("TestEndpoint.sol", import.meta.url), "utf8");

@@ -26,6 +26,12 @@ export class MockPool {
   requiredFee = parseGwei("1");
   /** The node's limit on the gas limit times `maxFeePerGas`. */
   feeCap = parseEther("1");
+  /** The estimate of an empty transfer. By default, it is as unaffordable as a call. */
+  transferGas = ESTIMATED_GAS;
+  /** The included empty transfers. Each spends a nonce, and is not `included`. */
+  transferCount = 0;
+  /** Whether producers include only empty transfers. */
+  isIgnoringCalls = false;
   /** The reply to `eth_getTransactionCount`. */
   nonce = 0;
   isPaused = false;
@@ -35,6 +41,7 @@ export class MockPool {
   offered: (Bid & { nonce?: number; data?: Hex }) | undefined;
   #blockNumber = 1n;
   #callCount = 0;
+  #isTransferPending = false;
 
   /** Returns a new process's sender, for which each wait ends at once. */
   createSender(feeLimits: FeeLimits): TransactionSender {
@@ -47,7 +54,8 @@ export class MockPool {
       }),
       getTransactionCount: async () => this.nonce,
       getChainId: async () => 1,
-      estimateGas: async () => ESTIMATED_GAS,
+      estimateGas: async ({ data }: { data: Hex }) =>
+        data === "0x" ? this.transferGas : ESTIMATED_GAS,
       request: async () => numberToHex(this.suggestedFee),
       getBalance: async () => this.balance,
       sendRawTransaction: async (request: { serializedTransaction: Hex }) =>
@@ -75,7 +83,12 @@ export class MockPool {
     this.#blockNumber++;
     const { pending, baseFee, requiredFee } = this;
     if (!pending || pending.maxPriorityFeePerGas < requiredFee) return;
-    if (pending.maxFeePerGas >= baseFee + requiredFee) this.included = pending;
+    if (pending.maxFeePerGas < baseFee + requiredFee) return;
+    if (this.#isTransferPending) {
+      this.pending = undefined;
+      this.nonce++;
+      this.transferCount++;
+    } else if (!this.isIgnoringCalls) this.included = pending;
   }
 
   #addTransaction(text: Hex): void {
@@ -90,6 +103,7 @@ export class MockPool {
     if (pending && names.some((name) => bid[name] * 10n < pending[name] * 11n))
       refuseTransaction("an existing transaction had higher priority");
     this.pending = bid;
+    this.#isTransferPending = this.offered.data === undefined;
   }
 }
 

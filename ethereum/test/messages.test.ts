@@ -183,14 +183,37 @@ test("renews the budget a day after the balance was highest", (context) => {
     [80n, 26],
   ] as const;
   const allowances = samples.map(([balance, hours]) =>
-    new Budget(20, file).computeAllowance(balance, hours * hourMs),
+    new Budget(20, () => file, assert.fail).computeAllowance(balance, hours * hourMs),
   );
   assert.deepEqual(allowances, [20n, 5n, 0n, 12n, 16n]);
-  assert.throws(
-    () => new Budget(20, writeTemporaryFile(context, "{")),
-    /--state-directory: invalid content/,
+});
+
+test("replaces a corrupt budget file, and warns", (context) => {
+  const [file, warnings] = [writeTemporaryFile(context, "{"), [] as string[]];
+  const budget = new Budget(
+    20,
+    () => file,
+    (message) => warnings.push(message),
   );
-  assert.throws(() => new Budget(20, join(file, "a", "b")), /--state-directory: ENOTDIR/);
+  assert.equal(budget.computeAllowance(100n, 0), 20n);
+  assert.match(String(warnings), /--state-directory: invalid content/);
+  assert.equal(new Budget(20, () => file, assert.fail).computeAllowance(85n, 0), 5n);
+});
+
+test("delivers within its budget if the state directory is unusable", async (context) => {
+  for (const _ of listIntegers(0, 30)) await sendMessage(PAYLOADS.burnGas);
+  const proofs = await finalizeMessages();
+  await client.setBalance({ ...RELAYER, value: parseEther("0.01") });
+  await client.mine({ blocks: 1 });
+  const relayer = startRelayer(context, {
+    "state-directory": join(writeTemporaryFile(context, ""), "state"),
+  });
+  await relayer.waitForProblem("budget_exhausted");
+  await relayer.waitForOutput(/(--state-directory: ENOTDIR)/);
+  assert.equal(await getStatus(proofs.at(-1) as LogProof), PENDING);
+  await client.setBalance({ ...RELAYER, value: parseEther("100") });
+  await client.mine({ blocks: 1 });
+  await waitForDelivery(proofs);
 });
 
 test("delivers past a block that the source server lacks or falsifies", async (context) => {

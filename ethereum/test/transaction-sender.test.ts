@@ -89,6 +89,75 @@ test("replaces a bid that the balance limited while producers required more than
   assert.equal(pool.included?.maxPriorityFeePerGas, EXPLICIT_LIMITS.maxPriorityFee);
 });
 
+const TRANSFER_CONDITIONS = { balance: LOW_BALANCE, transferGas: 21_000n };
+
+test("offers the whole explicit priority limit with a low balance if producers require it", async () => {
+  const requiredFee = EXPLICIT_LIMITS.maxPriorityFee;
+  const pool = Object.assign(new MockPool(), TRANSFER_CONDITIONS, { requiredFee });
+  await pool.runTimeouts(pool.createSender(EXPLICIT_LIMITS), TIMEOUT_COUNT);
+  assert.deepEqual([pool.included?.maxPriorityFeePerGas, pool.transferCount], [requiredFee, 1]);
+});
+
+for (const [cause, conditions] of [
+  ["producers required more than the explicit limit", { requiredFee: parseGwei("3") }],
+  ["the chain was paused", { isPaused: true }],
+] as const) {
+  test(`leaves no stuck bid with a balance that covers an empty transfer, after ${cause}`, async () => {
+    const { pool, sender } = await exhaustBalance(EXPLICIT_LIMITS, {
+      ...TRANSFER_CONDITIONS,
+      ...conditions,
+    });
+    pool.balance = parseEther("1");
+    await pool.runTimeouts(sender, TIMEOUT_COUNT);
+    assert.ok(
+      pool.included && pool.included.maxPriorityFeePerGas <= EXPLICIT_LIMITS.maxPriorityFee,
+    );
+  });
+}
+
+for (const [name, limits, suggestedFee] of [
+  ["explicit", EXPLICIT_LIMITS, EXPLICIT_LIMITS.maxPriorityFee],
+  ["default", DEFAULT_LIMITS, parseGwei("10")],
+] as const) {
+  test(`follows a rising base fee within a low balance if the suggestion is the ${name} limit`, async () => {
+    const pool = Object.assign(new MockPool(), TRANSFER_CONDITIONS, {
+      suggestedFee,
+      isPaused: true,
+    });
+    const sender = pool.createSender(limits);
+    await pool.runTimeouts(sender, 1);
+    Object.assign(pool, { baseFee: parseGwei("12"), isPaused: false });
+    await pool.runTimeouts(sender, TIMEOUT_COUNT);
+    assert.ok(pool.included);
+  });
+}
+
+test("pays for no empty transfer under the default limit while its bid covers the base fee", async () => {
+  const pool = Object.assign(new MockPool(), TRANSFER_CONDITIONS, {
+    isIgnoringCalls: true,
+    suggestedFee: parseGwei("10"),
+  });
+  await pool.runTimeouts(pool.createSender(DEFAULT_LIMITS), TIMEOUT_COUNT);
+  assert.equal(pool.transferCount, 0);
+});
+
+test("pays for one empty transfer if producers ignore every call", async () => {
+  const pool = Object.assign(new MockPool(), TRANSFER_CONDITIONS, { isIgnoringCalls: true });
+  await pool.runTimeouts(pool.createSender(EXPLICIT_LIMITS), 3 * TIMEOUT_COUNT);
+  assert.equal(pool.transferCount, 1);
+});
+
+test("replaces a bid that the balance limited after producers have included the whole explicit limit", {
+  todo: "expected to fail: producers required that bid's priority fee, and no replacement is within the limit",
+}, async () => {
+  const requiredFee = EXPLICIT_LIMITS.maxPriorityFee;
+  const conditions = { ...TRANSFER_CONDITIONS, requiredFee, isIgnoringCalls: true };
+  const { pool, sender } = await exhaustBalance(EXPLICIT_LIMITS, conditions);
+  Object.assign(pool, { balance: parseEther("1"), isIgnoringCalls: false });
+  await pool.runTimeouts(sender, TIMEOUT_COUNT);
+  assert.ok(pool.included);
+});
+
 test("doubles the default priority limit only once after a restart on a paused chain", async () => {
   const pool = Object.assign(new MockPool(), { isPaused: true });
   await pool.runTimeouts(pool.createSender(DEFAULT_LIMITS), TIMEOUT_COUNT);

@@ -12,6 +12,6 @@
 
 - **Also found.** The second read of the nonce shifted the schedule of "pays once per operation ... through every provider fault", which then saw a priority fee of 0.97 gwei.
   After a timeout, viem derives a suggestion from two other replies. The relayer now calls `eth_maxPriorityFeePerGas` itself; the test is unchanged.
-- **Cost.** A chain that requires a priority fee above 10 gwei needs `--max-priority-fee-gwei`. A message relayer needs a writable directory.
+- **Cost.** A chain that requires a priority fee above 10 gwei needs `--max-priority-fee-gwei`. A message relayer needs a writable directory to keep its budget across restarts.
   Each transaction takes two or three more requests, and each source block two more.
 - **Limit.** The budget is a share of the balance, which only the server can tell. One that lies in every reply defeats it, within the limits per gas.

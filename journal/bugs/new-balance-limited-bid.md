@@ -57,3 +57,16 @@ Now a bid that the balance lowers stays at 10/11 of both ceilings, so a funded a
   "the balance covers no higher fee", and funding it, or lowering that option, ends the wait. The test of that case now asserts this, and the expected failure is an ordinary test.
 - **Considered.** An empty transfer with both limits, which a poor account can afford, would show that the limit suffices. But the next bid is stuck again if the requirement
   and the base fee then rise together, as they do in congestion.
+
+## Both cases, with an empty transfer
+
+- **Found by** a model testing that fix. With 0.02 ether, `--max-priority-fee-gwei 2` and producers that require 2, 0.4.0 delivered 3 of 3 messages, and the fix none.
+  A bid at 10/11 of the priority limit also could not follow a rising base fee that the balance covered, under the default limit too.
+- **Fix.** An empty transfer with both limits replaces that bid. It needs 0.003 ether, and can never be stuck. Once its nonce is spent, lowered bids offer the whole explicit
+  limit for ten minutes. Then the suggestion is tried again. The same run delivers 3 of 3, with one transfer.
+- **Rejected, by reasoning.** Taking the transfer's inclusion from the wait for it: blocks slower than the timeout would then have each call replaced by a transfer.
+  A transfer in place of a creation: the gateways' addresses depend on their nonces.
+- **Tests.** `transaction-sender`: "offers the whole explicit priority limit with a low balance ..." (restored), "leaves no stuck bid ...", "follows a rising base fee ...", "pays for one empty transfer ...".
+- **Cost.** One timeout and one transfer per ten minutes, on a chain that requires the limit. A deployment or a batch of proofs still needs the balance, or a lower `--max-fee-gwei`.
+- **Open.** After producers have included the whole explicit limit, a lowered bid offers it too, and is stuck if the base fee then passes the balance, as in 0.4.0.
+  A relayer that works on such a chain must make that bid, and no replacement is within the limit. The test is an expected failure.

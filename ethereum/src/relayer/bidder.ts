@@ -2,7 +2,17 @@
  * Chooses each bid of one account from the outcomes of the earlier ones. It has no I/O, and never
  * reads an endpoint's wording, on which execution clients do not agree.
  */
-import { type Bid, computeBid, type FeeLimits, isAtPriorityLimit, isHighestBid } from "./fees.ts";
+import {
+  type Bid,
+  computeBid,
+  type FeeLimits,
+  getCeiling,
+  isAtPriorityLimit,
+  isAtPriorityMargin,
+  isHighestBid,
+  isLoweredByBalance,
+  subtractMargin,
+} from "./fees.ts";
 
 /** How long a fee that two nonces needed is offered first, before the suggestion is tried again. */
 export const PROBE_INTERVAL_MS = 600_000;
@@ -45,6 +55,8 @@ export class Bidder {
   readonly #limits: FeeLimits;
   #expired: ExpiredOffer | undefined;
   #required: RequiredFee | undefined;
+  /** The nonce of the last empty transfer with both limits, until that nonce is spent. */
+  #transferNonce: number | undefined;
 
   constructor(limits: FeeLimits) {
     this.#limits = limits;
@@ -52,6 +64,12 @@ export class Bidder {
 
   createOffer(request: BidRequest): Offer {
     const { baseFee, suggestedFee, affordableFee, timeMs } = request;
+    if (request.nonce > (this.#transferNonce ?? Infinity)) {
+      // The interval bounds the number of transfers, even if no call is ever included.
+      const [priorityFee, probeTimeMs] = [getCeiling(this.#limits), timeMs + PROBE_INTERVAL_MS];
+      this.#required = { priorityFee, marketFee: suggestedFee, probeTimeMs };
+      this.#transferNonce = undefined;
+    }
     const replaced = this.#getReplaced(request);
     const isProbe = !replaced && timeMs >= (this.#required?.probeTimeMs ?? Infinity);
     const required = isProbe ? undefined : this.#required;
@@ -67,6 +85,28 @@ export class Bidder {
       requiredPriorityFee: required?.priorityFee,
     });
     return { request, bid, marketFee, isProbe };
+  }
+
+  /**
+   * Returns whether the next bid needs the whole priority limit, while the balance lowers its
+   * fee. Nothing could replace that bid, so an empty transfer with both limits takes the nonce.
+   */
+  isTransferNeeded(request: BidRequest): boolean {
+    const { baseFee, affordableFee } = request;
+    const bid = this.#getReplaced(request)?.bid;
+    if (!bid || !isAtPriorityMargin(bid, this.#limits)) return false;
+    if (!isLoweredByBalance(baseFee, affordableFee, this.#limits)) return false;
+    if (this.#limits.maxPriorityFee !== undefined) return true;
+    // No lowered bid offers the whole default limit, so only a higher `maxFeePerGas` can gain.
+    return (
+      bid.maxFeePerGas < baseFee + bid.maxPriorityFeePerGas &&
+      bid.maxFeePerGas < subtractMargin(affordableFee)
+    );
+  }
+
+  /** Once `nonce` is spent, bids that the balance lowers offer the whole of an explicit priority limit. */
+  recordTransfer(nonce: number): void {
+    this.#transferNonce = nonce;
   }
 
   /** `wasRefused` says that the endpoint never accepted the transaction. */

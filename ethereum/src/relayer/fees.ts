@@ -40,7 +40,7 @@ export interface BidOptions {
  *
  * Execution clients require a replacement to raise both fees by 10%, and Reth by more. So a bid either leaves that
  * margin below `limits.maxFee` and the priority fee's ceiling, or offers all of `limits.maxFee`.
- * That includes a bid that the balance lowers, which a funded account can therefore always replace.
+ * That includes a bid that the balance lowers, unless an earlier nonce needed a whole explicit priority limit.
  */
 export function computeBid(
   market: FeeMarket,
@@ -61,12 +61,14 @@ export function computeBid(
   ].reduce(getMaximum);
   // Twice the base fee covers five full blocks.
   const fee = getMaximum(2n * market.baseFee + priorityFee, raiseFee("maxFeePerGas"));
-  // If the balance does not cover the base fee, the endpoint reports the insufficient funds.
-  const isLowered = affordableFee < limits.maxFee && market.baseFee < subtractMargin(affordableFee);
+  const isLowered = isLoweredByBalance(market.baseFee, affordableFee, limits);
   const maxFee = isLowered
     ? getMinimum(affordableFee, subtractMargin(limits.maxFee))
     : limits.maxFee;
-  const ceiling = isLowered ? subtractMargin(getCeiling(limits)) : getCeiling(limits);
+  const isCeilingRequired =
+    limits.maxPriorityFee !== undefined && options.requiredPriorityFee === getCeiling(limits);
+  const ceiling =
+    isLowered && !isCeilingRequired ? subtractMargin(getCeiling(limits)) : getCeiling(limits);
   const replaceableFee = subtractMargin(maxFee);
   const replaceablePriorityFee = subtractMargin(maxPriorityFee);
   // If producers ignore `replaceablePriorityFee`, trying it for each nonce would cost each a timeout.
@@ -97,6 +99,20 @@ export function isHighestBid(bid: Bid, limits: FeeLimits): boolean {
   return bid.maxFeePerGas >= limits.maxFee && bid.maxPriorityFeePerGas >= getCeiling(limits);
 }
 
+/** If the balance does not cover the base fee, the endpoint reports the insufficient funds. */
+export function isLoweredByBalance(
+  baseFee: bigint,
+  affordableFee: bigint,
+  limits: FeeLimits,
+): boolean {
+  return affordableFee < limits.maxFee && baseFee < subtractMargin(affordableFee);
+}
+
+/** Returns whether only the whole ceiling of the priority fee can replace `bid`. */
+export function isAtPriorityMargin(bid: Bid, limits: FeeLimits): boolean {
+  return bid.maxPriorityFeePerGas === subtractMargin(getCeiling(limits));
+}
+
 function computeMaxPriorityFee(marketFee: bigint, limits: FeeLimits): bigint {
   return getMinimum(
     getCeiling(limits),
@@ -105,12 +121,12 @@ function computeMaxPriorityFee(marketFee: bigint, limits: FeeLimits): bigint {
 }
 
 /** Returns the highest priority fee of any bid. No reply of a server changes it. */
-function getCeiling(limits: FeeLimits): bigint {
+export function getCeiling(limits: FeeLimits): bigint {
   return getMinimum(limits.maxFee, limits.maxPriorityFee ?? DEFAULT_PRIORITY_FEE_CEILING);
 }
 
 /** Returns the highest fee that a replacement at `limit` outbids. */
-function subtractMargin(limit: bigint): bigint {
+export function subtractMargin(limit: bigint): bigint {
   return (limit * 10n - 1n) / 11n;
 }
 

@@ -11,6 +11,7 @@
  * - No call is sent below an earlier call's nonce, with which the same one may be pending. If a
  *   reorganization frees such a nonce, an empty transfer takes it, or the call that it had.
  *   That holds for up to `MAX_NONCE_GAP` nonces, which bounds the cost of a false one.
+ * - An empty transfer can replace a call, but no creation, whose address depends on its nonce.
  */
 import { setTimeout } from "node:timers/promises";
 import {
@@ -26,7 +27,7 @@ import {
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
 import { type BlockSelector, readConfirmed } from "../rpc.ts";
-import { Bidder, type Offer } from "./bidder.ts";
+import { Bidder, type BidRequest, type Offer } from "./bidder.ts";
 import { type FeeLimits, getMaximum, getMinimum } from "./fees.ts";
 
 const MIN_POLL_DELAY_MS = 10;
@@ -63,6 +64,14 @@ export interface Call {
   readonly gas?: bigint;
   /** Whether this call had `state.nonce` before a reorganization freed it. */
   readonly isResend?: boolean;
+}
+
+/** A call with everything that its signature needs, but the fees. */
+interface PreparedCall extends Pick<Call, "to" | "data"> {
+  readonly chainId: number;
+  readonly gas: bigint;
+  readonly balance: bigint;
+  readonly request: Omit<BidRequest, "timeMs">;
 }
 
 /** Returns the call that has the missing effects at `state.block`, or undefined if none is missing. */
@@ -114,11 +123,12 @@ export class TransactionSender {
       }
       if (this.#highestSentNonce - state.nonce > MAX_NONCE_GAP) this.#highestSentNonce = 0;
       if (state.nonce < this.#highestSentNonce && !call.isResend) {
-        await this.#spendNonce({ to: this.address, data: "0x" }, state);
+        await this.#spendNonce(await this.#prepareTransfer(state), state);
         continue;
       }
       this.#highestSentNonce = Math.max(this.#highestSentNonce, state.nonce);
-      const hash = await this.#spendNonce(call, state);
+      const hash = await this.#spendNonce(await this.#prepareCall(call, state), state);
+      if (!hash) continue;
       const receipt = await this.#rpc.getTransactionReceipt({ hash }).catch(() => undefined);
       if (receipt?.status === "success") return hash;
       if (receipt?.status === "reverted") throw new RevertError(hash);
@@ -142,13 +152,16 @@ export class TransactionSender {
     return { block, blockNumber, baseFee, maxGas, nonce };
   }
 
-  /** Sends `call`, and returns its hash once `state.nonce` is no longer the lowest unused nonce. */
-  async #spendNonce(
+  #prepareTransfer(state: AccountState): Promise<PreparedCall> {
+    return this.#prepareCall({ to: this.address, data: "0x" }, state);
+  }
+
+  async #prepareCall(
     { to, data, gasMargin, gas: fixedGas }: Call,
     state: AccountState,
-  ): Promise<Hash> {
+  ): Promise<PreparedCall> {
     const call = { to, data };
-    const { account, inclusionTimeoutMs } = this.#options;
+    const { account } = this.#options;
     const { block, blockNumber, baseFee, maxGas, nonce } = state;
     const [chainId, estimatedGas, suggestedFee, balance] = await Promise.all([
       // A signature for another chain would be valid there.
@@ -165,8 +178,29 @@ export class TransactionSender {
     // Rollups also charge the balance for a transaction's data.
     const affordableFee = (balance * 9n) / (10n * gas + 1n);
     const request = { nonce, blockNumber, baseFee, suggestedFee, affordableFee };
+    return { ...call, chainId, gas, balance, request };
+  }
+
+  /**
+   * Sends a call, and returns once `state.nonce` is no longer the lowest unused nonce: with its hash,
+   * or with undefined if an empty transfer has replaced it.
+   */
+  async #spendNonce(
+    { chainId, gas, balance, request, ...call }: PreparedCall,
+    state: AccountState,
+  ): Promise<Hash | undefined> {
+    const { account, feeLimits, inclusionTimeoutMs } = this.#options;
+    const { nonce } = state;
     for (;;) {
       const offer = this.#bidder.createOffer({ ...request, timeMs: performance.now() });
+      if (call.to && this.#bidder.isTransferNeeded(offer.request)) {
+        const transfer = await this.#prepareTransfer(state);
+        if (transfer.request.affordableFee >= feeLimits.maxFee) {
+          this.#bidder.recordTransfer(nonce);
+          await this.#spendNonce(transfer, state);
+          return undefined;
+        }
+      }
       const { bid } = offer;
       const encoded = await account.signTransaction({ ...call, ...bid, chainId, nonce, gas });
       const hash = keccak256(encoded);
@@ -253,7 +287,9 @@ function describeOffer({ bid, request }: Offer, refusal: BaseError | undefined):
     (request.suggestedFee > bid.maxPriorityFeePerGas
       ? `; the endpoint suggests ${formatGwei(request.suggestedFee)}, see --max-priority-fee-gwei`
       : "") +
-    (bid.maxFeePerGas === request.affordableFee ? "; the balance covers no higher fee" : "") +
+    (bid.maxFeePerGas === request.affordableFee
+      ? "; the balance covers no higher fee, so fund the account or lower --max-fee-gwei"
+      : "") +
     (refusal ? `; the endpoint answered: ${describeError(refusal)}` : "")
   );
 }

@@ -117,8 +117,10 @@ function computeCost(message: Message, previous?: Message): Cost {
     costs.push(RECEIPT_COST, byteCost, ...receiptProof.map(() => NODE_COST));
   }
   const hasLink = isLinked(message, previous);
-  const headerCount = message.certifiedHeight - (hasLink ? previous.certifiedHeight : height - 1n);
-  costs.push(...Array<Cost>(Number(headerCount)).fill(HEADER_COST));
+  const headerCount = Number(
+    message.certifiedHeight - (hasLink ? previous.certifiedHeight : height - 1n),
+  );
+  costs.push({ gas: headerCount * HEADER_COST.gas, size: headerCount * HEADER_COST.size });
   if (!hasLink) costs.push(SEGMENT_COST);
   return costs.reduce(addCosts);
 }

@@ -1,6 +1,6 @@
 /** Bounds what messages can cost. Anyone can send one, and its sender pays the relayer nothing. */
 import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { basename, dirname } from "node:path";
+import { dirname } from "node:path";
 import { getMaximum } from "../fees.ts";
 
 const WINDOW_MS = 86_400_000;
@@ -8,24 +8,28 @@ const WINDOW_MS = 86_400_000;
 const RESOLUTION_MS = 60_000;
 
 /**
- * Lets the balance fall by `percent` of its highest value of the last day. It keeps those values in
+ * Lets the balance fall by `percent` of its highest value of the last day. It copies those values to
  * a file, since a restart must not renew the budget, and most nodes have no state of a day ago.
+ * An unusable file stops no delivery: the values in memory still bound this process.
  */
 export class Budget {
   readonly #percent: bigint;
-  readonly #file: string;
+  readonly #getFile: () => string;
+  readonly #logWarning: (message: string) => void;
   /** The highest balance of each interval of `RESOLUTION_MS` since the Unix epoch. */
   #balances = new Map<number, bigint>();
 
-  constructor(percent: number, file: string) {
+  /** `getFile` can throw, as for a user without a home directory. */
+  constructor(percent: number, getFile: () => string, logWarning: (message: string) => void) {
     this.#percent = BigInt(percent);
-    this.#file = file;
-    this.#accessFile(() => {
-      mkdirSync(dirname(file), { recursive: true });
+    this.#getFile = getFile;
+    this.#logWarning = logWarning;
+    this.#accessFile((file) => {
       const entries: [number, string][] = existsSync(file)
         ? JSON.parse(readFileSync(file, "utf8"))
         : [];
-      this.#storeBalances(new Map(entries.map(([interval, text]) => [interval, BigInt(text)])));
+      this.#balances = new Map(entries.map(([interval, text]) => [interval, BigInt(text)]));
+      this.#storeBalances(file);
     });
   }
 
@@ -36,25 +40,32 @@ export class Budget {
     const recent = [...this.#balances].filter(
       ([sampleInterval]) => Math.abs(interval - sampleInterval) <= WINDOW_MS / RESOLUTION_MS,
     );
-    if (balance > (this.#balances.get(interval) ?? -1n))
-      this.#accessFile(() => this.#storeBalances(new Map([...recent, [interval, balance]])));
+    if (balance > (this.#balances.get(interval) ?? -1n)) {
+      this.#balances = new Map([...recent, [interval, balance]]);
+      this.#accessFile((file) => this.#storeBalances(file));
+    }
     const highest = recent.map(([, sample]) => sample).reduce(getMaximum, balance);
     return balance - (highest * (100n - this.#percent)) / 100n;
   }
 
-  #storeBalances(balances: Map<number, bigint>): void {
-    const entries = Array.from(balances, ([interval, balance]) => [interval, String(balance)]);
-    writeFileSync(`${this.#file}.tmp`, JSON.stringify(entries), { flush: true });
-    renameSync(`${this.#file}.tmp`, this.#file);
-    this.#balances = balances;
+  #storeBalances(file: string): void {
+    const entries = Array.from(this.#balances, ([interval, balance]) => [
+      interval,
+      String(balance),
+    ]);
+    mkdirSync(dirname(file), { recursive: true });
+    writeFileSync(`${file}.tmp`, JSON.stringify(entries), { flush: true });
+    renameSync(`${file}.tmp`, file);
   }
 
-  #accessFile(runAccess: () => void): void {
+  #accessFile(runAccess: (file: string) => void): void {
     try {
-      runAccess();
+      runAccess(this.#getFile());
     } catch (error) {
-      const cause = Object(error).code ?? "invalid content; delete the file";
-      throw new Error(`cannot use ${basename(this.#file)} in --state-directory: ${cause}`);
+      const cause = Object(error).code ?? "invalid content";
+      this.#logWarning(
+        `cannot use the budget's file in --state-directory: ${cause}; a restart then renews the budget`,
+      );
     }
   }
 }

@@ -60,11 +60,15 @@ export async function runMessageRelayer(
     const pairing = await destination.checkPairing(sourceRpc);
     const { chainId, sourceAddress } = pairing;
     const source = new SourceGateway(sourceRpc, provider, sourceAddress, anchor.firstHeight);
-    const directory =
+    const getDirectory = (): string =>
       options.stateDirectory ?? join(homedir(), ".local", "state", "pelagic-ethereum");
     const fileName =
       `budget-${chainId}-${destination.address}-${sender.address}.json`.toLowerCase();
-    const budget = new Budget(options.dailyBudgetPercent, join(directory, fileName));
+    const budget = new Budget(
+      options.dailyBudgetPercent,
+      () => join(getDirectory(), fileName),
+      (message) => service.logWarning({ option: "state-directory" }, message),
+    );
     const queue = new MessageQueue(source, destination);
     const route = { source, destination, queue, budget, rpc, sender };
     const retryRoute = {
@@ -93,9 +97,13 @@ export async function runMessageRelayer(
   await service.repeatTask("messages", 0, () =>
     convertErrors(async () => {
       connection ??= await connectGateways();
-      const hasSent = await connection.deliverer.deliverBatch();
-      await setTimeout(hasSent ? options.minIntervalMs : POLL_INTERVAL_MS);
-      if (await connection.retrier.sendRetry()) await setTimeout(options.minIntervalMs);
+      try {
+        const hasSent = await connection.deliverer.deliverBatch();
+        await setTimeout(hasSent ? options.minIntervalMs : POLL_INTERVAL_MS);
+      } finally {
+        // Every batch fails while a deferred message is always due.
+        if (await connection.retrier.sendRetry()) await setTimeout(options.minIntervalMs);
+      }
     }),
   );
 }

@@ -5,7 +5,7 @@
  * The search runs beside the deliveries, and only a retry whose estimate succeeds is paid for.
  */
 import type { Logger } from "pino";
-import { describeError } from "../../problem.ts";
+import { describeError, Problem } from "../../problem.ts";
 import { getMinimum } from "../fees.ts";
 import { RevertError } from "../transaction-sender.ts";
 import { createDeferral, type Deferral } from "./deferral.ts";
@@ -17,6 +17,21 @@ import { type DeliveryPolicy, describeExclusion } from "./policy.ts";
 /** The statuses of one request. The result of more than 153 would exceed the size of code (EIP-170). */
 const PAGE_SIZE = 128;
 const MAX_ESTIMATE_DELAY_MS = 3_600_000;
+/**
+ * Without a receipt, a retry that has reverted looks like one that another transaction has replaced.
+ * So one message takes at most this many of the account's nonces per `NONCE_LIMIT_DELAY_MS`.
+ */
+const MAX_NONCE_COUNT = 2;
+const NONCE_LIMIT_DELAY_MS = 86_400_000;
+
+class NonceLimitError extends Problem {
+  constructor(sendId: string) {
+    super(
+      "transaction_failed",
+      `${MAX_NONCE_COUNT} retries of message ${sendId} had no effect; the next one is in a day`,
+    );
+  }
+}
 
 export interface RetryRoute extends DeliveryRoute {
   readonly pairing: Pairing;
@@ -29,6 +44,8 @@ export class Retrier {
   readonly #logger: Logger;
   /** The nonces of failed messages. */
   readonly #failures = new Map<number, Deferral | undefined>();
+  /** The account's nonces with which each failed message has been retried. */
+  readonly #accountNonces = new Map<number, Set<number>>();
   #scanNonce = 1;
   #retry: { readonly message: Message; readonly gas: bigint } | undefined;
 
@@ -73,13 +90,14 @@ export class Retrier {
       const hash = await sender.applyOperation(async (state) => {
         if (!(await destination.hasFailed(message.sendId, state.block))) return undefined;
         await deliverer.getAffordableGas(state);
+        this.#recordAccountNonce(message, state.nonce);
         return {
           to: destination.address,
           data: encodeRetry(message),
           gas: getMinimum(gas, state.maxGas),
         };
       });
-      this.#failures.delete(message.nonce);
+      this.#deleteFailure(message.nonce);
       this.#logger.info({ send_id: message.sendId, transaction_hash: hash }, "retried a message");
       return true;
     } catch (error) {
@@ -88,6 +106,19 @@ export class Retrier {
     } finally {
       this.#retry = undefined;
     }
+  }
+
+  #recordAccountNonce({ nonce, sendId }: Message, accountNonce: number): void {
+    const accountNonces = (this.#accountNonces.get(nonce) ?? new Set()).add(accountNonce);
+    this.#accountNonces.set(nonce, accountNonces);
+    if (accountNonces.size <= MAX_NONCE_COUNT) return;
+    this.#accountNonces.delete(nonce);
+    throw new NonceLimitError(sendId);
+  }
+
+  #deleteFailure(nonce: number): void {
+    this.#failures.delete(nonce);
+    this.#accountNonces.delete(nonce);
   }
 
   async #scanStatuses(firstNonce: number, count: number): Promise<void> {
@@ -102,7 +133,7 @@ export class Retrier {
     );
     for (const [index, nonce] of nonces.entries()) {
       if (flags[index]) this.#failures.set(nonce, this.#failures.get(nonce));
-      else this.#failures.delete(nonce);
+      else this.#deleteFailure(nonce);
     }
   }
 
@@ -137,7 +168,8 @@ export class Retrier {
   #deferRetry(nonce: number, error: unknown): void {
     const deferral = createDeferral(error, this.#failures.get(nonce), MAX_ESTIMATE_DELAY_MS);
     // A recipient that fails only in a transaction is paid for once.
-    const endTimeMs = error instanceof RevertError ? Infinity : deferral.endTimeMs;
+    let endTimeMs = error instanceof RevertError ? Infinity : deferral.endTimeMs;
+    if (error instanceof NonceLimitError) endTimeMs += NONCE_LIMIT_DELAY_MS;
     this.#failures.set(nonce, { ...deferral, endTimeMs });
   }
 }
