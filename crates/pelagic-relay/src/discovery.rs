@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::address_scope::{Scope, resolve_committee_scope};
 use crate::disk::access_disk;
-use crate::epochs::{find_committee_root, validate_document};
+use crate::epochs::{find_last_body, validate_document};
 use crate::freshness::UpstreamId;
 use crate::store::Store;
 use crate::upstream::Upstream;
@@ -256,7 +256,7 @@ async fn fetch_verified_urls(
     let document =
         upstream.endpoint.fetch_json(&format!("/v1/epochs/{epoch}"), REFRESH_TIMEOUT).await.ok()?;
     let history = Arc::clone(&store.history);
-    let root = access_disk(move || find_committee_root(&history, epoch)).await.ok()?.ok()??;
+    let root = access_disk(move || find_last_body(&history, epoch)).await.ok()?.ok()??.committee_root;
     let anchor = store.history.get_anchor().clone();
     let verify_urls = move || {
         validate_document(&document, &anchor, epoch).filter(|claimed_root| *claimed_root == root)?;

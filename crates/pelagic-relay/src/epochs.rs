@@ -1,7 +1,8 @@
 //! Checks an epoch document against the trust anchor and a certificate of that epoch.
 
 use pelagic_certificate::{
-    MAX_COMMITTEE_SIZE, TrustAnchor, compute_committee_root, decode_hex, decode_hex_array,
+    CertificateBody, MAX_COMMITTEE_SIZE, TrustAnchor, compute_committee_root, decode_hex, decode_hex_array,
+    encode_hex,
 };
 use pelagic_history::{History, HistoryError};
 use serde_json::Value;
@@ -10,8 +11,8 @@ use serde_json::Value;
 const KEY_FIELDS: [(&str, usize); 4] =
     [("vote_key", 96), ("proof_of_possession", 48), ("transport_key", 32), ("authentication_key", 48)];
 
-/// Returns the `committee_root` of a stored certificate of `epoch`, if there is one.
-pub(crate) fn find_committee_root(history: &History, epoch: u64) -> Result<Option<[u8; 32]>, HistoryError> {
+/// Returns the body of the highest stored certificate of `epoch`, if there is one.
+pub(crate) fn find_last_body(history: &History, epoch: u64) -> Result<Option<CertificateBody>, HistoryError> {
     let anchor = history.get_anchor();
     let Some((first, last)) = anchor.compute_start_height(epoch).zip(anchor.compute_handoff_height(epoch))
     else {
@@ -19,10 +20,10 @@ pub(crate) fn find_committee_root(history: &History, epoch: u64) -> Result<Optio
     };
     // A corrupt record reads as missing.
     for height in
-        history.get_ranges().iter().flat_map(|range| first.max(*range.start())..=last.min(*range.end()))
+        history.get_ranges().iter().flat_map(|range| first.max(*range.start())..=last.min(*range.end())).rev()
     {
         if let Some(certificate) = history.read_certificate(height)? {
-            return Ok(Some(certificate.body.committee_root));
+            return Ok(Some(certificate.body.clone()));
         }
     }
     Ok(None)
@@ -39,6 +40,13 @@ pub(crate) fn validate_document(document: &Value, anchor: &TrustAnchor, epoch: u
         && document["ceremonies"].is_array()
         && decode_hex_array(document["committee_root"].as_str()?).ok()? == root;
     is_consistent.then_some(root)
+}
+
+/// Returns whether `document` lists the ceremony of `transcript_root`. That of a lagging upstream may lack a refresh.
+pub(crate) fn has_ceremony(document: &Value, transcript_root: &[u8; 32]) -> bool {
+    let root = encode_hex(transcript_root);
+    let mut ceremonies = document["ceremonies"].as_array().into_iter().flatten();
+    ceremonies.any(|ceremony| ceremony["transcript_root"] == root)
 }
 
 /// Returns the Borsh encoding of `member`, unless it has a field that the root does not cover.

@@ -53,6 +53,8 @@ struct Claims {
     /// The times and heights that the relay does not hold yet. Behind a load balancer, the progress and the
     /// stream of one upstream can come from different servers.
     pending: Vec<(Instant, Option<u64>)>,
+    /// The final height in its last answer.
+    final_height: Option<u64>,
 }
 
 /// A request to an upstream, and what the relay knew when it began.
@@ -139,6 +141,7 @@ impl Freshness {
             claims.pending.push((time, progress.final_height));
             claims.apply_pending(self.final_height, now);
         }
+        claims.final_height = progress.final_height;
         // A proof above the relay's height is ignored, so that one with a distant height blocks no other. The next
         // poll returns it again.
         let next_height =
@@ -184,6 +187,10 @@ impl Freshness {
     pub(crate) fn is_live_within(&self, upstream: UpstreamId, max_age: Duration, now: Instant) -> bool {
         let live_time = self.upstreams.get(&upstream).and_then(|claims| claims.live_time);
         live_time.is_some_and(|time| now - time <= max_age)
+    }
+
+    pub(crate) fn find_reported_height(&self, upstream: UpstreamId) -> Option<u64> {
+        self.upstreams.get(&upstream)?.final_height
     }
 
     pub(crate) fn remove_upstream(&mut self, upstream: UpstreamId) {

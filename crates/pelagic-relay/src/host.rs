@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 
 use crate::document_proxy::{DocumentProxy, DocumentSource, ProxyError};
-use crate::epochs::{find_committee_root, validate_document};
+use crate::epochs::{find_last_body, has_ceremony, validate_document};
 use crate::freshness::{Freshness, LIVENESS_TIMEOUT};
 use crate::retention::{Demand, Retention};
 use crate::upstream::{Upstream, Upstreams};
@@ -154,15 +154,26 @@ impl Host for RelayHost {
         if let Some(height) = self.history.get_anchor().compute_start_height(epoch) {
             self.restore_heights(height..=height).await;
         }
-        let certified_root = find_committee_root(&self.history, epoch)?;
+        let last_body = find_last_body(&self.history, epoch)?;
         let is_valid = |document: &Value| {
-            validate_document(document, self.history.get_anchor(), epoch)
-                .is_some_and(|root| certified_root.is_none_or(|certified_root| certified_root == root))
-                && can_forward(document)
+            validate_document(document, self.history.get_anchor(), epoch).is_some_and(|root| {
+                last_body.as_ref().is_none_or(|body| {
+                    body.committee_root == root && has_ceremony(document, &body.transcript_root)
+                })
+            }) && can_forward(document)
         };
         // An upstream that lags may lack any epoch, and a recent joiner one that has begun.
         let is_future = epoch > self.compute_next_epoch();
-        let connected = snapshot.upstreams.iter().filter(|(upstream, _)| upstream.is_connected());
+        // An upstream that is still in an ended epoch may lack its handoff, which no certificate of that epoch names.
+        let handoff_height = self.history.get_anchor().compute_handoff_height(epoch);
+        let is_outdated = |upstream: &Upstream| {
+            let reported_height = self.freshness.lock().find_reported_height(upstream.id);
+            reported_height.is_some()
+                && reported_height < handoff_height
+                && handoff_height <= snapshot.final_height
+        };
+        let connected = (snapshot.upstreams.iter())
+            .filter(|(upstream, is_live)| upstream.is_connected() && (*is_live || !is_outdated(upstream)));
         let upstreams = Vec::from_iter(connected.map(|(upstream, is_live)| DocumentSource {
             endpoint: &upstream.document_endpoint,
             can_deny: is_future && *is_live,
@@ -170,10 +181,10 @@ impl Host for RelayHost {
         let path = format!("/v1/epochs/{epoch}");
         match self.epochs.get_document(&path, &upstreams, is_valid).await {
             Ok(mut document) => {
-                document["members_verified"] = certified_root.is_some().into();
+                document["members_verified"] = last_body.is_some().into();
                 Ok(document)
             }
-            Err(ProxyError::NotFound) if certified_root.is_none() => Err(unknown_epoch),
+            Err(ProxyError::NotFound) if last_body.is_none() => Err(unknown_epoch),
             Err(_) => Err(build_unavailable_error(&path)),
         }
     }

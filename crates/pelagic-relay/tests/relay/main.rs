@@ -303,8 +303,9 @@ fn start_epoch_upstream(members_seed: u8, root_seed: u8) -> MockServer {
     MockServer::start(move |target| match target.strip_prefix("/v1/epochs/").map(str::parse::<u64>) {
         Some(Ok(epoch)) => {
             let (members, root) = (build_members(members_seed), COMMITTEE_ROOTS[usize::from(root_seed) - 1]);
-            let mut document =
-                json!({"epoch": epoch, "committee_root": root, "members": members, "ceremonies": []});
+            let mut document = json!({"epoch": epoch, "committee_root": root, "members": members});
+            document["ceremonies"] =
+                json!([{"transcript_root": encode_hex(&chain.build_body(1).transcript_root)}]);
             document["first_height"] = json!(epoch * 100 + 1);
             document["handoff_height"] = json!(epoch * 100 + 100);
             document["members_verified"] = json!(true);

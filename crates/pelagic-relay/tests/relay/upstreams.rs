@@ -361,6 +361,35 @@ fn denial_of_a_lagging_upstream_does_not_hide_a_slow_epoch_document() {
     assert_eq!(relay.fetch_path("/v1/epochs/0").status, 200);
 }
 
+#[test]
+fn epoch_document_without_the_ceremony_of_a_stored_certificate_is_not_forwarded() {
+    let (upstream, directory) = (start_epoch_upstream(1, 1), TempDir::new().unwrap());
+    let mut document = fetch_url(format!("{}/v1/epochs/0", upstream.url)).parse_json();
+    let expected =
+        std::mem::replace(&mut document["ceremonies"], json!([{"transcript_root": "ff".repeat(32)}]));
+    let lagging = start_document_proxy(&upstream, move |target| {
+        target.contains("epochs").then(|| MockResponse::from_body(document.to_string()))
+    });
+    let relay = RunningRelay::start_ready(directory.path().join("a"), &[&lagging.url]);
+    relay.fetch_path("/v1/epochs/0").assert_error(503, "upstream_unavailable");
+    let relay = RunningRelay::start_ready(directory.path().join("b"), &[&lagging.url, &upstream.url]);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_connected_upstreams") == 2);
+    assert_eq!(relay.fetch_path("/v1/epochs/0").parse_json()["ceremonies"], expected);
+}
+
+#[test]
+fn upstream_that_is_still_in_an_ended_epoch_does_not_supply_its_document() {
+    let mut chain = CHAIN.clone();
+    chain.committee_root = decode_hex_array(COMMITTEE_ROOTS[0]).unwrap();
+    let ((origin, _validator), directory) = (Origin::start_validator(&chain), TempDir::new().unwrap());
+    origin.publish_certificates(&chain.sign_range(1..=1));
+    let lagging = start_epoch_upstream(1, 1);
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url, &lagging.url]);
+    wait_until(|| relay.fetch_path("/v1/epochs/0").status == 200);
+    origin.publish_certificates(&chain.sign_range(2..=101));
+    wait_until(|| relay.fetch_path("/v1/epochs/0").status == 503);
+}
+
 /// Starts a proxy of `upstream` that sends each epoch document after `padding_count` times 4 KiB, 100 ms apart.
 fn start_trickling_proxy(upstream: &MockServer, padding_count: usize) -> MockServer {
     let url = upstream.url.clone();
