@@ -94,8 +94,8 @@ fn require_operator(permit: &ConnectionPermit, request: &Parts) -> Result<(), Ap
     {
         return Ok(());
     }
-    let message = "the health of members is not public; ask a validator from its own host or one of its \
-                   operator_networks, without a proxy";
+    let message = "the health of members is not public; ask a validator from one of its operator_networks, without a \
+                   proxy. Their default is loopback, or none if client_url is set for a loopback client_listen";
     Err(ApiError::new(StatusCode::FORBIDDEN, "operators_only", message))
 }
 

@@ -89,7 +89,9 @@ fn shows_health_of_members_only_to_an_operator() {
     let relay =
         Server::start(listener, ServerConfig::for_relay(std::num::NonZeroUsize::MIN), Arc::new(FailingHost))
             .unwrap();
-    fetch_url(format!("http://{}/v1/members", relay.get_local_address())).assert_error(403, "operators_only");
+    let refusal = fetch_url(format!("http://{}/v1/members", relay.get_local_address()));
+    refusal.assert_error(403, "operators_only");
+    assert!(refusal.parse_json()["error"]["message"].as_str().unwrap().contains("client_url"));
 }
 
 /// A TCP proxy on the node's own host connects from loopback, and adds no header.

@@ -246,8 +246,11 @@ impl NodeConfig {
             && self.client_url.as_ref().is_some_and(|url| !url.trim().is_empty());
         let default_operators = if has_local_proxy { Vec::new() } else { defaults.operator_networks };
         let operator_networks = self.operator_networks.clone().unwrap_or(default_operators);
-        let allowed_networks =
-            (!self.sentries.is_empty()).then(|| [&PRIVATE_NETWORKS[..], &operator_networks].concat());
+        // A sentry's host knows this address anyway, and may run a relay. `check_sentries` reports an invalid entry.
+        let sentries = self.parse_sentries().unwrap_or_default();
+        let sentry_hosts = Vec::from_iter(sentries.iter().map(|address| address.ip().to_canonical().into()));
+        let allowed_networks = (!self.sentries.is_empty())
+            .then(|| [&PRIVATE_NETWORKS[..], &operator_networks, &sentry_hosts].concat());
         ServerConfig { operator_networks, allowed_networks, ..defaults }
     }
 

@@ -121,6 +121,16 @@ mod tests {
     }
 
     #[test]
+    fn client_listener_admits_the_host_of_each_sentry() {
+        let config = validate_text("sentries = ['100.64.0.2:7403', '[2001:db8::2]:7403']").unwrap();
+        let networks = config.build_server_config().allowed_networks.unwrap();
+        let is_allowed = |address: &str| {
+            networks.iter().any(|network| network.contains(&address.parse::<IpAddr>().unwrap()))
+        };
+        assert_eq!(["100.64.0.2", "2001:db8::2", "100.64.0.3"].map(is_allowed), [true, true, false]);
+    }
+
+    #[test]
     fn refuses_settings_that_reveal_the_address() {
         let validate_hidden = |text| validate_text(&format!("sentries = ['10.0.0.1:7403']\n{text}"));
         for (text, expected) in [
