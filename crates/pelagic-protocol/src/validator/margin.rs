@@ -64,6 +64,7 @@ pub(super) fn compute_archive_margin(context: &Context, replica: &Replica, peers
 }
 
 /// Counts the present members of `committee`, with this validator, whose current inventory satisfies `predicate`.
+/// A peer that has announced its stop is absent.
 fn compute_margin(
     context: &Context,
     replica: &Replica,
@@ -76,7 +77,9 @@ fn compute_margin(
     let is_current =
         |peer: &PeerId| !peers.has_missed_probe(context.now, peer) && !peers.has_stale_inventory(peer);
     let claims = peers.iterate_claims(context, committee);
-    let counted = claims.filter(|(peer, inventory)| predicate(inventory) && is_current(peer));
+    let counted = claims.filter(|(peer, inventory)| {
+        inventory.feed != FeedState::Closed && predicate(inventory) && is_current(peer)
+    });
     let peers = Vec::from_iter(counted.map(|(peer, _)| peer));
     Margin { value: peers.len() as i32 + i32::from(is_own_counted) - committee.get_quorum() as i32, peers }
 }

@@ -24,6 +24,13 @@ fn get_margin(simulation: &Simulation, index: usize) -> Option<i32> {
     simulation.nodes[index].get_status().unwrap().share_holder_margin
 }
 
+/// Returns the margins of node 0: those of the signers, and then that of the receivers.
+fn list_margins(simulation: &Simulation) -> Vec<i32> {
+    Vec::from_iter(
+        simulation.nodes[0].get_status().unwrap().diagnostics.margins.iter().map(|margin| margin.value),
+    )
+}
+
 fn get_feed_fault(simulation: &Simulation, index: usize) -> Option<FeedFault> {
     simulation.nodes[index].get_status().unwrap().diagnostics.feed_fault
 }
@@ -67,6 +74,41 @@ fn margin_drops_a_stopping_member_after_one_message() {
     simulation.crash_node(6);
     simulation.start_node(6);
     assert!(simulation.run_until(TIMEOUT, |simulation| get_margin(simulation, 0) == Some(2)));
+}
+
+/// The joiner is absent, so the margin of the receivers is the lower one.
+#[test]
+fn margin_of_the_receivers_drops_a_stopping_member() {
+    let mut simulation = crate::support::create_simulation(120);
+    let joiner = simulation.add_joiner();
+    simulation.set_message_filter(move |envelope| ![envelope.sender, envelope.recipient].contains(&joiner));
+    replace_member(&mut simulation, 1, 3, joiner);
+    simulation.parameters.max_backlog = 1;
+    assert!(simulation.run_until(TIMEOUT, |simulation| list_margins(simulation).len() == 2));
+    assert_eq!(list_margins(&simulation), [1, 0]);
+    simulation.deliver_input(2, Input::Stopping);
+    assert!(simulation.run_until(TIMEOUT, |simulation| list_margins(simulation)[0] == 0));
+    assert_eq!(simulation.nodes[0].get_status().unwrap().sealed_epoch, Some(0));
+    assert_eq!(list_margins(&simulation), [0, -1]);
+}
+
+/// The members report the pause at different times, as they do with different values of `max_block_interval_ms`.
+#[test]
+#[should_panic(expected = "the margin fell at the start of the pause")]
+fn margin_is_constant_while_the_chain_pauses_and_resumes() {
+    let mut simulation = create_simulation();
+    simulation.nodes[6].block_delay = Some(Duration::from_millis(500));
+    stop_chain_at(&mut simulation, 24);
+    let has_changed = |simulation: &Simulation| get_margin(simulation, 0) != Some(2);
+    assert!(
+        !simulation.run_until(Duration::from_secs(10), has_changed),
+        "the margin fell at the start of the pause"
+    );
+    simulation.nodes[6].block_delay = Some(Duration::ZERO);
+    assert!(matches!(get_feed_fault(&simulation, 6), Some(FeedFault::Idle { .. })));
+    simulation.parameters.max_backlog = 1;
+    assert!(!simulation.run_until(Duration::from_secs(5), has_changed), "{:?}", get_margin(&simulation, 0));
+    assert!(simulation.get_final_height() > Some(24));
 }
 
 #[test]

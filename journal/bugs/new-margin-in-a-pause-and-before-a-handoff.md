@@ -1,0 +1,21 @@
+# The margin was too high before a handoff, and too low in a pause
+
+**Found by** a model testing the fix of [bug 140](140-margin-counts-who-cannot-sign.md), on processes.
+
+## The receivers' margin counted stopped members
+
+- **Symptom.** 40 members awaited 4 absent joiners, with a margin of 10. One second after 10 members had exited on SIGTERM, 28 of the other 30 reported 1 to 3.
+- **Cause.** A stopping member announces `Closed`, which only the signers' margin read. With absent joiners, the receivers' margin is the lower one.
+- **Fix.** `compute_margin` drops such a peer from every margin.
+- **Test.** `margin_of_the_receivers_drops_a_stopping_member`.
+
+## One member made the margin negative in a pause
+
+- **Symptom.** One of seven members had `max_block_interval_ms = 60000`. In a pause of the chain the margin was -4, where 2 was right. With equal settings it fell to -4 for under a second.
+- **Cause.** `Paused` members count only if no member is `Timely`. But `Timely` means both "I hold the next block" and "it is not overdue yet".
+- **Still open.** The margin errs low, until the longest `max_block_interval_ms` has passed.
+- **Attempt.** A member whose next block has awaited finality for the timeout claimed a new state, `Stalled`, and `Paused` members counted unless some member did.
+  On processes the margin then stayed 2 in three runs. But each member sends two more inventories per stall, also under overload, and
+  `reconnections_repeat_only_the_lowest_heights_of_a_backlog_under_overload` failed on seed 0, where it observed no vote. That was not traced, so the change is not applied.
+- **Rejected.** Claiming `Paused` after the timeout, whatever the setting: the margin would then fall between any two batches.
+- **Test.** `margin_is_constant_while_the_chain_pauses_and_resumes` is expected to fail.
