@@ -17,7 +17,7 @@ Answers of members without a share add nothing, since those may have retired and
 | **One entry in that list** | Chosen. The list is already durable, bound to the chain and the keys, kept twice, and excluded from backups. |
 
 The entry is the pair of the highest floor and whether a share at or above it was stored. Only the greatest pair counts, so merging copies needs no further rule, and a revocation is final for its floor.
-A member's entry is revoked, so even a backup of a member's list, against the manual, restores no floor. One in a read-only location counts as revoked, since it would miss later changes, and `migrate` revokes that of the old host.
+A member's entry is revoked, so even a backup of a member's list, against the manual, restores no floor. One in a read-only location counts as revoked, since it would miss later changes, and `migrate` removes that of the old host.
 
 **What remains.** A former member that also loses the list has lost a disk, and counts among the `f` until it has caught up once. A copy of the list that is made while the node holds no share, and restored after
 a later membership, is a rollback, like a copy of `first-start.json`.

@@ -84,9 +84,11 @@ impl DataDirectory {
             .try_for_each(|path| complete_legacy_erasure(&self.disk, &path))?;
         let precedes_floors =
             Format::read_from(&self.disk, &self.path)?.is_some_and(|format| format.precedes_floors());
+        let has_log = !self.blobs.list_with_overflow(LogFile::PREFIX)?.is_empty();
         self.write_format(owner)?;
-        // M4: no sharing of those releases is encrypted to an authentication key. A share implies its own floor.
-        if precedes_floors && secrets.list_blobs("share-")?.is_empty() {
+        // M4: no sharing of those releases is encrypted to an authentication key. A share implies its own floor. Without a
+        // log, such a release may have created the directory after the chain's upgrade, when no peer answers it.
+        if precedes_floors && has_log && secrets.list_blobs("share-")?.is_empty() {
             self.secrets.write_floor(Default::default())?;
         }
         Ok(())

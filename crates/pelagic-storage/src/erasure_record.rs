@@ -81,9 +81,13 @@ impl ErasureRecord {
         self.entries.find_floor_mark().filter(|mark| !mark.is_revoked).map(|mark| mark.floor)
     }
 
-    /// Durably revokes the retained floor, since another host's record takes over.
-    pub(crate) fn revoke_floor(&mut self) -> Result<(), FileError> {
-        if self.entries.revoke_floor() { self.repair_files() } else { Ok(()) }
+    /// Durably removes the retained floor, since another host's record takes over. A revocation would be final, whereas a
+    /// start with the stored floor retains it again, as after a failed move or a move back.
+    pub(crate) fn remove_floor(&mut self) -> Result<(), FileError> {
+        if !self.entries.remove_floor() {
+            return Ok(());
+        }
+        self.overwrite_files(self.locations.iter().filter(|location| location.is_writable))
     }
 
     /// Durably updates [`Self::find_retained_floor`] for a directory that holds the secrets `names`, or is about to.
@@ -156,7 +160,15 @@ impl ErasureRecord {
         if !self.entries.remove_secret(name, content) {
             return Ok(());
         }
-        for path in self.locations.iter().flat_map(RecordLocation::list_paths) {
+        self.overwrite_files(self.locations.iter())
+    }
+
+    /// Replaces each existing file of `locations`, without merging its entries.
+    fn overwrite_files<'a>(
+        &self,
+        locations: impl Iterator<Item = &'a RecordLocation>,
+    ) -> Result<(), FileError> {
+        for path in locations.flat_map(RecordLocation::list_paths) {
             if self.disk.path_exists(&path)? {
                 self.disk.replace_file(&path, &self.entries.encode())?;
             }

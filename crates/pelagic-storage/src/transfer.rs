@@ -140,7 +140,7 @@ pub fn write_archive(
         builder.append_path_with_name(&path, name).add_context("send", &path)?;
     }
     let record = TransferRecord { transfer_id, erased_secrets: erasures.list_entries(), digest: None };
-    erasures.revoke_floor()?;
+    erasures.remove_floor()?;
     let content = encode_json(&TransferRecord { digest: Some(record.compute_digest(directory)?), ..record });
     let mut header = Header::new_gnu();
     header.set_size(content.len() as u64);

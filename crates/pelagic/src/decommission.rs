@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use pelagic_node::first_start::FirstStart;
 use pelagic_node::{Fence, NodeConfig, data_files};
 
 use crate::exit::print_notice;
@@ -88,6 +89,10 @@ fn wait_for_retirement(config: &NodeConfig, is_waiting: bool) -> Result<()> {
                 config.data_directory.display()
             ),
             Ok(status) if status["can_delete_data"] == true => return Ok(()),
+            Ok(status) if status["state"] == "retired" => format!(
+                "the validator is retired, but {} remains; remove it, and destroy every copy",
+                FirstStart::locate_file(&config.identity_file).display()
+            ),
             Ok(status) if status["member_index"].is_number() => {
                 format!("the validator is a member in epoch {}", status["epoch"])
             }

@@ -1,6 +1,7 @@
 //! What a validator contributes to the client API: status, readiness, members, evidence, epochs and metrics.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub(crate) struct ClientApiHost {
     pub(crate) directory: Arc<DataDirectory>,
     /// Tells `pelagic decommission` which directory the status describes.
     pub(crate) directory_id: String,
+    /// Where a read-only `first-start.json` would remain.
+    pub(crate) first_start_path: PathBuf,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) heights: Arc<HeightLog>,
     pub(crate) genesis: Arc<Genesis>,
@@ -107,6 +110,10 @@ impl Host for ClientApiHost {
         // An upgrade or an error has ended the protocol thread, and the process awaits the vault.
         if diagnosis.is_none() && self.directory.is_vault_failing() {
             status["problems"] = json!([{"code": VAULT_FAILING, "message": VAULT_MESSAGE}]);
+        }
+        // M6: that file would give the floor 0 to a start with new volumes.
+        if status["can_delete_data"] == true && self.first_start_path.try_exists().unwrap_or(true) {
+            status["can_delete_data"] = false.into();
         }
         status["data_directory_id"] = json!(self.directory_id);
         status["round_interval_ms"] = json!(self.genesis.schedule.round_interval.as_millis());

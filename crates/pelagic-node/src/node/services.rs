@@ -7,6 +7,7 @@ use std::sync::Arc;
 use pelagic_http::{Server, ServerConfig};
 use pelagic_progress::SignedClientUrl;
 use pelagic_sentry::Sentries;
+use pelagic_storage::first_start::FirstStart;
 use pelagic_transport::{
     AnnouncedCertificate, Credentials, Inbox, KeyPair, PeerMonitor, Runtimes, SocketLimits, Transport,
     TransportConfig, Version,
@@ -184,6 +185,7 @@ impl<'a> Services<'a> {
             driver: driver.clone(),
             directory: local.directory.clone(),
             directory_id: local.directory_id.clone(),
+            first_start_path: FirstStart::locate_file(&config.identity_file),
             metrics: self.metrics.clone(),
             heights: self.heights.clone(),
             genesis: local.genesis.clone(),

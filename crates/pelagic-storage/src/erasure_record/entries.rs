@@ -86,10 +86,16 @@ impl Entries {
         self.remove_covered();
     }
 
-    /// Returns whether there was a floor that had not been revoked.
-    pub fn revoke_floor(&mut self) -> bool {
+    pub fn revoke_floor(&mut self) {
+        if let Some(mark) = self.find_floor_mark() {
+            self.raise_floor_mark(FloorMark { is_revoked: true, ..mark });
+        }
+    }
+
+    /// Removes the mark of a floor that is not revoked. Returns whether there was one.
+    pub fn remove_floor(&mut self) -> bool {
         let mark = self.find_floor_mark().filter(|mark| !mark.is_revoked);
-        mark.inspect(|mark| self.raise_floor_mark(FloorMark { is_revoked: true, ..*mark })).is_some()
+        mark.and_then(|mark| self.encode_floor_mark(mark)).is_some_and(|entry| self.entries.remove(&entry))
     }
 
     pub fn merge_encoding(&mut self, encoded: &[u8]) {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::identifiers::ControlLogId;
+use pelagic_types::log_file::LogFile;
 use pelagic_types::store::SecretStore;
 
 use super::*;
@@ -100,8 +101,10 @@ fn start_retains_an_unmarked_floor_until_the_protocol_erases_it() {
 }
 
 #[test]
-fn conversion_gives_a_floor_only_to_a_directory_without_a_share_from_before_floors() {
-    for (version, share_name, expected_count) in [(3, None, 1), (3, Some(format_share(1)), 0), (5, None, 0)] {
+fn conversion_gives_a_floor_only_to_a_directory_with_a_log_and_no_share_from_before_floors() {
+    let cases =
+        [(3, None, true, 1), (3, None, false, 0), (3, Some(format_share(1)), true, 0), (5, None, true, 0)];
+    for (version, share_name, has_log, expected_count) in cases {
         let root = tempfile::tempdir().unwrap();
         let Owner { genesis_hash, transport_key } = create_owner();
         let checksum =
@@ -113,10 +116,15 @@ fn conversion_gives_a_floor_only_to_a_directory_without_a_share_from_before_floo
         fs::create_dir(root.path().join("secrets")).unwrap();
         let secrets = SecretDirectory::new(&Disk::REAL, root.path().join("secrets"));
         share_name.iter().for_each(|name| secrets.write_secret(name, &[2; 32]).unwrap());
+        fs::create_dir(root.path().join("blobs")).unwrap();
         let directory = DataDirectory::lock(&Disk::REAL, root.path()).unwrap();
+        if has_log {
+            let file = LogFile { committee: Hash::ZERO, sharing: Hash::ZERO, decisions: Vec::new() };
+            file.write_to(&directory, ControlLogId::from_epoch(0)).unwrap();
+        }
         directory.convert_format(create_owner(), &root.path().join("identity.json")).unwrap();
         let floor_count = secrets.files.list_blobs("floor-").unwrap().len();
-        assert_eq!(floor_count, expected_count, "version {version}, {share_name:?}");
+        assert_eq!(floor_count, expected_count, "version {version}, {share_name:?}, has_log {has_log}");
     }
 }
 
@@ -132,4 +140,26 @@ fn move_leaves_the_retained_floor_only_on_the_new_host() {
     write_archive(&old_root.join("data"), list_locations(old_root), 0, &mut stream).unwrap();
     read_archive(&stream[..], &new_root.join("data"), list_locations(new_root)).unwrap();
     assert_eq!([old_root, new_root].map(restart_without_secrets), [vec![], vec![format_floor(1)]]);
+}
+
+#[test]
+fn retained_floor_survives_a_failed_move_and_a_move_back() {
+    let hosts = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [first_root, second_root] = hosts.each_ref().map(|host| host.path());
+    let move_directory = |source: &Path, target: &Path| {
+        let mut stream = Vec::new();
+        write_archive(&source.join("data"), list_locations(source), 0, &mut stream).unwrap();
+        fs::create_dir(target.join("data")).unwrap();
+        read_archive(&stream[..], &target.join("data"), list_locations(target)).unwrap();
+        fs::remove_dir_all(source.join("data")).unwrap();
+        open_directory(target);
+    };
+    fs::create_dir(first_root.join("data")).unwrap();
+    DataDirectory::open(&first_root.join("data"), create_owner()).unwrap();
+    open_directory(first_root).write_secret(&format_floor(1), &[2; 32]).unwrap();
+    write_archive(&first_root.join("data"), list_locations(first_root), 0, std::io::sink()).unwrap();
+    move_directory(first_root, second_root);
+    move_directory(second_root, first_root);
+    assert!(open_directory(second_root).read_secrets().unwrap().is_empty());
+    assert_eq!(restart_without_secrets(first_root), [format_floor(1)]);
 }

@@ -7,7 +7,8 @@ use pelagic_node::files::create_secret_file;
 
 use crate::diagnostics::count_warnings;
 use crate::protection::assert_backup_revives_no_share;
-use crate::support::network::{CURRENT_BINARY, Network};
+use crate::support::TIMEOUT;
+use crate::support::network::{CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
 
 const SWAP_ERROR: &str = "this host has swap";
 
@@ -138,6 +139,26 @@ fn read_only_first_start_file_gives_a_floor_without_any_peer() {
     mount_keys_read_only(&mut network, "true");
     network.nodes[0].restart().wait_for_output("the validator started");
     assert_eq!(network.list_files(0, "secrets", "floor-").len(), 1);
+}
+
+/// With new volumes, that file would give the floor 0 again (M4).
+#[test]
+#[ignore = "needs root"]
+fn leaver_may_delete_its_data_only_once_its_read_only_first_start_file_is_removed() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    mount_keys_read_only(&mut network, "true");
+    network.start_nodes(0..=4);
+    network.wait_for_shares(0..4);
+    network.submit_roster();
+    network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.finalize_height(EPOCH_LENGTH + 2);
+    let leaver = &network.nodes[0];
+    let status = leaver.wait_for_status("is retired", TIMEOUT, |status| status["state"] == "retired");
+    assert_eq!(status["can_delete_data"], false);
+
+    fs::remove_file(network.locate_file(0, "keys/first-start.json")).unwrap();
+    leaver.wait_for_status("may delete its data", TIMEOUT, |status| status["can_delete_data"] == true);
 }
 
 #[test]

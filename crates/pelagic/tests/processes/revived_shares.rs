@@ -144,3 +144,48 @@ fn data_directory_from_before_a_share_was_stored_derives_it_no_more() {
         network.list_files(ABSENT, "secrets", "share-").pop()
     });
 }
+
+/// The joiner starts once on one host, whose data is deleted. It serves epoch 1 on another, and returns to the first.
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+#[should_panic(expected = "known issue")]
+fn former_host_without_data_derives_no_erased_share() {
+    const LAGGING: usize = 3;
+    const LIST_NAMES: [&str; 2] = ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"];
+    let mut network = Network::start(4);
+    let finish_epoch = |network: &Network, epoch: u64| {
+        network.finalize_height(epoch * EPOCH_LENGTH + SUPPLIED_HANDOFF_OFFSET);
+        network.wait_for_seal(epoch + 1);
+        network.finalize_height((epoch + 1) * EPOCH_LENGTH + 2);
+    };
+    let delete_data = |network: &mut Network| {
+        network.kill_nodes([JOINER]);
+        std::fs::remove_dir_all(network.locate_file(JOINER, "data")).unwrap();
+    };
+    network.finalize_height(1);
+    network.start_nodes([JOINER]);
+    network.nodes[JOINER].wait_for_status("answers", TIMEOUT, |_| true);
+    delete_data(&mut network);
+    run_tar(&network, JOINER, &[&["--create", "--remove-files"][..], &LIST_NAMES].concat());
+
+    network.submit_roster();
+    finish_epoch(&network, 0);
+    network.start_nodes([JOINER]);
+    network.wait_for_shares([JOINER]);
+    let share_path = network.list_files(JOINER, "secrets", "share-").pop().unwrap();
+    network.kill_nodes([LAGGING]);
+    network.submit_members(2, 0..4);
+    finish_epoch(&network, 1);
+    network.nodes[JOINER]
+        .wait_for_status("may delete its data", TIMEOUT, |status| status["can_delete_data"] == true);
+    delete_data(&mut network);
+    network.kill_nodes(0..JOINER);
+
+    run_tar(&network, JOINER, &["--extract", "--preserve-permissions"]);
+    network.start_nodes([LAGGING, JOINER]);
+    let started_at = Instant::now();
+    wait_until("the time for a derivation has passed", FORK_TIMEOUT + TIMEOUT, || {
+        assert!(!share_path.exists(), "known issue: the erased share is back");
+        (started_at.elapsed() > FORK_TIMEOUT).then_some(())
+    });
+}
