@@ -8,6 +8,7 @@ use pelagic_crypto::bls::PublicKey;
 use pelagic_safety::Signer;
 use pelagic_safety::finality::{Blocks, Ledger};
 use pelagic_safety::migration::{convert_records, erase_legacy_keys};
+use pelagic_segment::SegmentFile;
 use pelagic_types::bytes::Bytes;
 use pelagic_types::evidence::CONFLICT_PREFIX;
 use pelagic_types::genesis::{Genesis, Schedule};
@@ -21,7 +22,6 @@ use super::Replica;
 use crate::ceremony::reconfiguration::ControlLog;
 use crate::context::RootContext;
 use crate::io::{Effect, StartError, Startup};
-use crate::segments::list_sealed_segments;
 use crate::sync::Objects;
 
 const KEY_MISMATCH: StartError = StartError::AnchorMismatch { field: "group_public_key" };
@@ -180,6 +180,16 @@ pub(crate) fn restore_replica(
     // The first vote quorum needs these keys. On a busy host, it would wait seconds for a low-priority job.
     replica.get_certifying_epoch().committee.get_vote_keys();
     Ok((replica, has_been_member))
+}
+
+/// Returns the segments of which `store` has a seal, intact or not.
+pub(crate) fn list_sealed_segments(store: &dyn Store) -> io::Result<RangeInclusiveSet<u64>> {
+    let names = store.list_blobs(SegmentFile::SEAL_PREFIX)?;
+    let sealed = names.iter().filter_map(|name| match SegmentFile::parse_name(name)? {
+        SegmentFile::Seal { segment } => Some(segment..=segment),
+        SegmentFile::Variants { .. } => None,
+    });
+    Ok(sealed.collect())
 }
 
 #[cfg(test)]

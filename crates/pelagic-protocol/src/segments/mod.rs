@@ -23,7 +23,7 @@ pub(crate) use jobs::SegmentResult;
 use jobs::TransferOutcome;
 use pelagic_certificate::Certificate;
 use pelagic_safety::finality::Ledger;
-use pelagic_segment::{SegmentFile, SegmentLayout};
+use pelagic_segment::SegmentLayout;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::{Request, SegmentMessage};
 use pelagic_types::misbehavior::Misbehavior;
@@ -37,7 +37,7 @@ use tallies::Tallies;
 use transfer::Transfer;
 
 use crate::context::Context;
-use crate::replica::Replica;
+use crate::replica::{Replica, list_sealed_segments};
 use crate::sync::Downloader;
 use crate::timer::Timer;
 
@@ -58,16 +58,6 @@ pub(crate) struct Segments {
     reviewer: Reviewer,
     reviewed_chunks: ChunkCache,
     tallies: Tallies,
-}
-
-/// Returns the segments of which `store` has a seal, intact or not.
-pub(crate) fn list_sealed_segments(store: &dyn Store) -> io::Result<RangeInclusiveSet<u64>> {
-    let names = store.list_blobs(SegmentFile::SEAL_PREFIX)?;
-    let sealed = names.iter().filter_map(|name| match SegmentFile::parse_name(name)? {
-        SegmentFile::Seal { segment } => Some(segment..=segment),
-        SegmentFile::Variants { .. } => None,
-    });
-    Ok(sealed.collect())
 }
 
 impl Segments {
