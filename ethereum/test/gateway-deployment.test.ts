@@ -8,6 +8,7 @@ import { TestChain } from "../../clients/test-support/test-chain.ts";
 import { type Anvil, FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
 import { createFalseReply } from "../test-support/false-replies.ts";
 import {
+  FAULTS,
   forwardRequest,
   listTransactions,
   type Provider,
@@ -107,6 +108,23 @@ test("waits for finality, and resends the creations that are dropped until then"
   });
   await assertContracts(deployment, source, destination);
   assert.match(deployment.output, /warning: chain 31337/);
+  assert.doesNotMatch(deployment.output, /warning: chain 31338/);
+});
+
+test("outlasts an outage of the server while it waits for finality", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  const { client, provider } = destination;
+  await client.mine({ blocks: 65 });
+  const deployment = startDeployment();
+  const countTagReads = () =>
+    provider.requests.filter(({ params }) => params?.[0] === "finalized").length;
+  await waitUntil("two reads of the tag", () => countTagReads() >= 2);
+  // More than the ten attempts of a creation, each of which has four requests.
+  let failureCount = 0;
+  provider.behavior = (exchange) =>
+    (++failureCount <= 45 ? FAULTS.htmlWithStatus502 : forwardRequest)(exchange);
+  await client.mine({ blocks: 65 });
+  await assertContracts(deployment, source, destination);
   assert.doesNotMatch(deployment.output, /warning: chain 31338/);
 });
 

@@ -25,6 +25,8 @@ import {
 
 const RETRY_COUNT = 9;
 const RETRY_DELAY_MS = 500;
+/** About 15 minutes of refused requests. A failure after the creations would waste their fees. */
+const FINALITY_RETRY_COUNT = 600;
 const FINALITY_POLL_INTERVAL_MS = 1000;
 /** A chain without a new block for this long, three of Ethereum's slots, mines only on demand. */
 const IDLE_TIMEOUT_MS = 36_000;
@@ -101,10 +103,12 @@ export class Deployment {
    */
   async waitForFinality(): Promise<boolean> {
     const { rpc } = this.#chain;
-    const readHeight = async (blockTag: "latest" | "finalized"): Promise<bigint> =>
-      (await retryRead(() => rpc.getBlock({ blockTag }))).number;
+    const readHeight = async (
+      blockTag: "latest" | "finalized",
+      retryCount?: number,
+    ): Promise<bigint> => (await retryRead(() => rpc.getBlock({ blockTag }), retryCount)).number;
     // Nodes agree on no error for a missing tag.
-    if ((await readHeight("finalized").catch(() => 0n)) === 0n) return false;
+    if ((await readHeight("finalized", RETRY_COUNT).catch(() => 0n)) === 0n) return false;
     for (let [lastHeight, lastBlockMs] = [-1n, 0]; ;) {
       const finalizedHeight = await readHeight("finalized");
       const latestHeight = await readHeight("latest");
@@ -169,6 +173,9 @@ export class Deployment {
   }
 }
 
-function retryRead<Value>(read: () => Promise<Value>): Promise<Value> {
-  return withRetry(read, { retryCount: RETRY_COUNT, delay: RETRY_DELAY_MS });
+function retryRead<Value>(
+  read: () => Promise<Value>,
+  retryCount = FINALITY_RETRY_COUNT,
+): Promise<Value> {
+  return withRetry(read, { retryCount, delay: RETRY_DELAY_MS });
 }
