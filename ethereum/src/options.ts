@@ -1,5 +1,8 @@
 /** Parsers of command-line values. Each failure is a usage error that names the option. */
+
 import { readFileSync } from "node:fs";
+import { homedir } from "node:os";
+import { join } from "node:path";
 import { getSystemErrorMap } from "node:util";
 import { InvalidArgumentError, Option } from "commander";
 import { TrustAnchor } from "pelagic-client";
@@ -146,4 +149,8 @@ export function parseListenAddress(text: string): ListenAddress {
   const host = ipv6Host ?? otherHost;
   if (host !== undefined && Number(port) < 2 ** 16) return { host, port: Number(port) };
   throw new InvalidArgumentError("Expected HOST:PORT.");
+}
+
+export function getDefaultStateDirectory(): string {
+  return join(homedir(), ".local", "state", "pelagic-ethereum");
 }

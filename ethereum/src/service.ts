@@ -85,13 +85,19 @@ export class Service {
     return new Gauge({ name, help, labelNames, registers: [this.#registry] });
   }
 
-  /** From then on, a stop signal is a success. No service has unsaved state, so it exits at once. */
-  async startListening({ host, port }: ListenAddress): Promise<void> {
+  /** From then on, a stop signal is a success. The service exits once `finishWork` ends. */
+  async startListening(
+    { host, port }: ListenAddress,
+    finishWork?: () => Promise<void>,
+  ): Promise<void> {
     for (const signal of STOP_SIGNALS) {
-      process.prependListener(signal, () => {
+      const startupListeners = process.listeners(signal);
+      process.on(signal, async () => {
+        if (finishWork) await finishWork();
         this.#destination.close();
         process.exit(0);
       });
+      for (const listener of startupListeners) process.off(signal, listener);
     }
     const server = this.app.listen(port, host);
     await once(server, "listening");

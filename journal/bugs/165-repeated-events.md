@@ -6,5 +6,5 @@
 - **Fix.** `filters.ts` serves log filters from verified logs. The polls of a filter are serialized, and only a successful one advances it.
   A numeric `fromBlock` yields the earlier logs, which viem expects. No filter expires with time, since ethers neither polls during a stall nor reinstalls one.
 - **Rejected.** An id that encodes the filter would survive a restart, but without its position it would repeat events.
-- **Cost.** The proxy now has state: its restart ends an ethers listener, as a node's does. Clients of several proxies need session affinity.
+- **Cost.** The proxy now has state: its restart ended an ethers listener, until [filters were stored](new-listener-after-proxy-restart.md). Clients of several proxies need session affinity.
 - **Tests.** `clients/provider/test/filters.test.ts`. `wallets.test.ts` runs each workflow on the node and on the provider, with batches of final blocks.

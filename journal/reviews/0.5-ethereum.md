@@ -24,7 +24,7 @@ The limits on precompiles refuse inputs that 0.4.0 accepted, with an error that 
 | [A slow relay let a contradicting head pass](../bugs/new-slow-relay-admits-head.md) | Fixed |
 | [A false revert in a call without fees](../bugs/new-false-revert-without-fees.md) | Fixed |
 | [Contracts dropped after `deploy-gateways`](../bugs/new-creation-dropped-after-deployment.md) | Fixed on chains with a `finalized` block |
-| [An ethers listener stops after a proxy's restart](../bugs/new-listener-after-proxy-restart.md) | Open. The fix of 165 caused it |
+| [An ethers listener stops after a proxy's restart](../bugs/new-listener-after-proxy-restart.md) | Fixed later. The fix of 165 caused it |
 
 ## What held
 

@@ -13,6 +13,7 @@ const CODES = {
   fork_unknown: -32000,
   nonce_unknown: -32000,
   filter_unknown: -32000,
+  poll_interrupted: -32000,
   transaction_unknown: -32001,
   not_final: -32001,
   not_canonical: -32001,

@@ -39,6 +39,12 @@ export class LogFilter {
       .map((values) => Array.from(values, computeBloomBits));
   }
 
+  /** Returns the `address` and `topics` of an equal filter. */
+  formatCriteria(): { address: Hex[] | undefined; topics: Hex[][] } {
+    const [address, ...topics] = this.#alternatives.map((values) => [...values]);
+    return { address, topics };
+  }
+
   countAlternatives(): number {
     return this.#alternatives.reduce((count, values) => count + values.size, 0);
   }

@@ -21,7 +21,7 @@ import {
 import { waitForFinalReceipt } from "./deposits.ts";
 import { ProviderError } from "./errors.ts";
 import { suggestGasPrice, suggestPriorityFee } from "./fees.ts";
-import { InstalledFilters } from "./filters.ts";
+import { type FilterStore, InstalledFilters, type RequestOptions } from "./filters.ts";
 import type { FinalChain } from "./final-chain.ts";
 import type { Header } from "./header.ts";
 import { selectMaximum } from "./integers.ts";
@@ -30,9 +30,9 @@ import { collectLogs, LogFilter } from "./logs.ts";
 import type { Inclusion } from "./receipt.ts";
 
 /** A `bigint` in the result becomes a quantity. */
-export type Method = (params: unknown[], signal: AbortSignal | undefined) => Promise<unknown>;
+export type Method = (params: unknown[], options: RequestOptions) => Promise<unknown>;
 
-export function createMethods(chain: FinalChain): Map<string, Method> {
+export function createMethods(chain: FinalChain, filterStore?: FilterStore): Map<string, Method> {
   return new Map(
     Object.entries({
       ...createChainMethods(chain),
@@ -40,7 +40,7 @@ export function createMethods(chain: FinalChain): Map<string, Method> {
       ...createBlockMethods(chain, "Hash", (json) => ({ hash: HASH.parse(json, "block") })),
       ...createStateMethods(chain),
       ...createTransactionMethods(chain),
-      ...createLogMethods(chain),
+      ...createLogMethods(chain, filterStore),
     }),
   );
 }
@@ -159,14 +159,14 @@ function createTransactionMethods(chain: FinalChain): Record<string, Method> {
     async eth_getBlockReceipts([block]) {
       return blocks.listReceiptsJson(await resolveHeader(headers, parseBlockSelector(block)));
     },
-    pelagic_waitForFinalReceipt: ([hash], signal) =>
+    pelagic_waitForFinalReceipt: ([hash], { signal }) =>
       waitForFinalReceipt(chain, HASH.parse(hash, "hash"), { signal }),
   };
 }
 
-function createLogMethods(chain: FinalChain): Record<string, Method> {
+function createLogMethods(chain: FinalChain, filterStore?: FilterStore): Record<string, Method> {
   const { headers, blocks } = chain;
-  const filters = new InstalledFilters(chain);
+  const filters = new InstalledFilters(chain, filterStore);
 
   async function resolveRange(filter: Record<string, unknown>): Promise<[bigint, bigint]> {
     const { blockHash, fromBlock, toBlock } = filter;
@@ -192,8 +192,8 @@ function createLogMethods(chain: FinalChain): Record<string, Method> {
       return collectLogs(headers, blocks, filter, ...(await resolveRange(object)));
     },
     eth_newFilter: ([json]) => filters.installFilter(parseObject(json, "filter")),
-    eth_getFilterChanges: ([id], signal) => filters.pollFilter(QUANTITY.parse(id, "id"), signal),
-    eth_uninstallFilter: async ([id]) => filters.uninstallFilter(QUANTITY.parse(id, "id")),
+    eth_getFilterChanges: ([id], options) => filters.pollFilter(QUANTITY.parse(id, "id"), options),
+    eth_uninstallFilter: ([id]) => filters.uninstallFilter(QUANTITY.parse(id, "id")),
     pelagic_proveLog: ([hash, logIndex]) =>
       proveLog(chain, HASH.parse(hash, "hash"), BigInt(QUANTITY.parse(logIndex, "logIndex"))),
   };

@@ -9,6 +9,7 @@ import type { ChainOptions } from "./chain-rules.ts";
 import { FormatError, HASH, parseArray, parseObject, QUANTITY, toQuantity } from "./codec.ts";
 import { type FinalReceipt, type WaitOptions, waitForFinalReceipt } from "./deposits.ts";
 import { ProviderError } from "./errors.ts";
+import type { FilterStore, RequestOptions } from "./filters.ts";
 import { createFinalChain } from "./final-chain.ts";
 import { type LogProof, proveBlockLogs, proveLog } from "./log-proof.ts";
 import { LogFilter, listMatchingLogs } from "./logs.ts";
@@ -18,7 +19,7 @@ import type { RpcOptions } from "./rpc.ts";
 /** The options of a `PelagicClient`, or an existing `client`, and those of the chain. */
 export type ProviderOptions = (ClientOptions | { readonly client: PelagicClient }) &
   RpcOptions &
-  ChainOptions;
+  ChainOptions & { readonly filterStore?: FilterStore };
 
 export interface RequestArguments {
   readonly method: string;
@@ -26,9 +27,9 @@ export interface RequestArguments {
 }
 
 export interface VerifiedProvider {
-  /** Rejects with a `ProviderError`. `signal` ends `pelagic_waitForFinalReceipt`, and undoes a filter's poll. */
+  /** Rejects with a `ProviderError`. */
   // biome-ignore lint/suspicious/noExplicitAny: viem and ethers type each method's result themselves.
-  request(request: RequestArguments, options?: { signal?: AbortSignal }): Promise<any>;
+  request(request: RequestArguments, options?: RequestOptions): Promise<any>;
   /** EIP-1193 requires both. No event occurs: the chain is fixed, and there are no accounts. */
   on(event: string, listener: (...values: never[]) => void): VerifiedProvider;
   removeListener(event: string, listener: (...values: never[]) => void): VerifiedProvider;
@@ -53,13 +54,13 @@ export interface VerifiedProvider {
 export function createVerifiedProvider(options: ProviderOptions): VerifiedProvider {
   const client = "client" in options ? options.client : new PelagicClient(options);
   const chain = createFinalChain(client, options);
-  const methods = createMethods(chain);
+  const methods = createMethods(chain, options.filterStore);
   const provider: VerifiedProvider = {
     request: (request, requestOptions) =>
       runRequest(() => {
         const runMethod = methods.get(request?.method);
         if (runMethod)
-          return runMethod(parseArray(request.params ?? [], "params"), requestOptions?.signal);
+          return runMethod(parseArray(request.params ?? [], "params"), requestOptions ?? {});
         // ethers recognizes this wording as an unsupported operation.
         const message = `the method ${String(request?.method).slice(0, 100)} does not exist in this provider, which serves only what it can verify`;
         throw new ProviderError("unsupported_method", message);

@@ -1,10 +1,12 @@
 /** Listeners get the same events from the provider as from the node, however blocks become final. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { BrowserProvider, Contract, type InterfaceAbi } from "ethers";
 import { createPublicClient, custom } from "viem";
 import { createFileScope, waitUntil } from "../../test-support/helpers.ts";
 import { listIntegers } from "../../test-support/test-chain.ts";
+import type { FilterStore } from "../src/index.ts";
 import {
   assertRejects,
   type Call,
@@ -99,12 +101,44 @@ test("returns each final log of its range once, through concurrent, failed and a
   await assertRejects(pollFilter(), "filter_unknown", /filter not found/);
 });
 
-test("a filter of a restarted proxy returns the later events", {
-  todo: "expected to fail: only the former process knows which logs it has returned",
-}, async () => {
-  const id = await chain.createProvider().sendCall("eth_newFilter", { address });
-  await emitEvents([100]);
-  await chain.finalizeBlocks();
-  const logs = await chain.createProvider().sendCall("eth_getFilterChanges", id);
-  assert.deepEqual(listValues(logs), [101]);
+test("a stored filter continues in another provider, and reports a delivery that never ended", async () => {
+  const records = new Map<string, string>();
+  const filterStore: FilterStore = {
+    readRecord: async (id) => records.get(id),
+    writeRecord: async (id, record) => void records.set(id, record),
+    deleteRecord: async (id) => records.delete(id),
+  };
+  const restartProvider = () => chain.createProvider({ filterStore });
+  const first = restartProvider();
+  const id = await first.sendCall("eth_newFilter", { address, topics: [null] });
+  const pollFilter = async (provider = restartProvider(), isDelivered?: Promise<boolean>) => {
+    const call = { method: "eth_getFilterChanges", params: [id] };
+    // The record of a delivery is written after the poll.
+    return listValues(await provider.request(call, { isDelivered }).finally(setImmediate));
+  };
+  const finalizeEvent = async (key: number) => {
+    await emitEvents([key]);
+    return Number(await chain.finalizeBlocks(0));
+  };
+  await finalizeEvent(100);
+  assert.deepEqual(await pollFilter(first, Promise.resolve(false)), [101]);
+  assert.deepEqual(
+    [await pollFilter(), await pollFilter(), await pollFilter(first)],
+    [[101], [], []],
+  );
+
+  const height = await finalizeEvent(101);
+  assert.deepEqual(await pollFilter(first, new Promise(() => {})), [102]);
+  await finalizeEvent(102);
+  assert.deepEqual(await pollFilter(first), []);
+  for (const isDelivered of [false, true]) {
+    const poll = pollFilter(restartProvider(), Promise.resolve(isDelivered));
+    await assertRejects(poll, "poll_interrupted", new RegExp(`blocks ${height} to ${height};`));
+  }
+  assert.deepEqual(await pollFilter(), [103]);
+
+  records.set(id, "{}");
+  await assertRejects(pollFilter(), "filter_unknown", /corrupt/);
+  assert.equal(await restartProvider().sendCall("eth_uninstallFilter", id), true);
+  assert.equal(records.size, 0);
 });

@@ -33,7 +33,10 @@ export function addProxyCommand(program: Command): void {
     .option("--max-age-ms <MS>", "refuse a latest block whose round is older", parsePositive)
     .option("--genesis-time-ms <MS>", "the Unix time at which round 0 was due", parseTime)
     .option("--round-interval-ms <MS>", "the time between two rounds", parsePositive)
-    .option("--state-directory <DIRECTORY>", "keeps the highest final height across restarts")
+    .option(
+      "--state-directory <DIRECTORY>",
+      "keeps the highest final height and the filters across restarts (default: only the filters, in ~/.local/state/pelagic-ethereum)",
+    )
     .option(
       "--allowed-origin <ORIGIN>",
       "a web origin that may send requests; repeatable",

@@ -1,7 +1,7 @@
 /** Serves a provider as JSON-RPC 2.0 over HTTP. */
 import express, { type ErrorRequestHandler, type Response, Router } from "express";
 import pLimit from "p-limit";
-import { ProviderError, type VerifiedProvider } from "pelagic-provider";
+import { ProviderError, type RequestOptions, type VerifiedProvider } from "pelagic-provider";
 import { describeError } from "../problem.ts";
 
 export const INVALID_REQUEST = -32600;
@@ -35,7 +35,8 @@ export function createJsonRpcRouter(provider: VerifiedProvider): Router {
       next();
     },
     express.json({ limit: MAX_BODY_SIZE, strict: false, inflate: false }),
-    async ({ body }, response) => {
+    async (request, response) => {
+      const { body } = request;
       if (Array.isArray(body) && (body.length === 0 || body.length > MAX_BATCH_SIZE)) {
         const message = `the batch has ${body.length} calls, expected 1 to ${MAX_BATCH_SIZE}`;
         return sendFailure(response, 400, INVALID_REQUEST, message);
@@ -46,9 +47,15 @@ export function createJsonRpcRouter(provider: VerifiedProvider): Router {
       }
       const controller = new AbortController();
       response.on("close", () => controller.abort());
+      const isDelivered = new Promise<boolean>((resolve) =>
+        response
+          .on("finish", () => resolve(!request.socket.errored))
+          .on("close", () => resolve(false)),
+      );
+      const options = { signal: controller.signal, isDelivered };
       // A request counts until its work ends, even if its client has left.
       requestCount++;
-      const replies = await runCalls(provider, [body].flat(), controller.signal).finally(
+      const replies = await runCalls(provider, [body].flat(), options).finally(
         () => requestCount--,
       );
       if (replies.length === 0) response.status(204).end();
@@ -82,11 +89,11 @@ const handleBodyError: ErrorRequestHandler = ({ type, status = 400 }, _request, 
 async function runCalls(
   provider: VerifiedProvider,
   calls: readonly unknown[],
-  signal: AbortSignal,
+  options: Required<RequestOptions>,
 ): Promise<string[]> {
   let responseSize = 0;
   const replies = await pLimit(CONCURRENT_BATCH_CALL_COUNT).map(calls, async (call) => {
-    if (signal.aborted) return [];
+    if (options.signal.aborted) return [];
     const { jsonrpc, id, method, params } = Object(call);
     const hasValidId = (id ?? null) === null || ["string", "number"].includes(typeof id);
     if (jsonrpc !== "2.0" || typeof method !== "string" || !hasValidId) {
@@ -98,7 +105,7 @@ async function runCalls(
       const message = `the replies of the batch exceed ${MAX_BATCH_RESPONSE_SIZE} bytes`;
       return id === undefined ? [] : formatReply(id, { error: { code: LIMIT_EXCEEDED, message } });
     }
-    const outcome = await provider.request({ method, params }, { signal }).then(
+    const outcome = await provider.request({ method, params }, options).then(
       (result) => ({ result }),
       (error) => ({ error: formatError(error) }),
     );

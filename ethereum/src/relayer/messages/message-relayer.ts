@@ -1,11 +1,12 @@
 /** Delivers the messages of a pair of gateways. It stores only its budget, so a restart loses no message. */
-import { homedir } from "node:os";
+
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { createVerifiedProvider, ProviderError } from "pelagic-provider";
 import type { Address, PublicClient } from "viem";
 import type { Endpoint } from "../../endpoint.ts";
 import type { RpcOptions } from "../../options.ts";
+import { getDefaultStateDirectory } from "../../options.ts";
 import { Problem } from "../../problem.ts";
 import { createRpcClient } from "../../rpc.ts";
 import { Service } from "../../service.ts";
@@ -60,8 +61,7 @@ export async function runMessageRelayer(
     const pairing = await destination.checkPairing(sourceRpc);
     const { chainId, sourceAddress } = pairing;
     const source = new SourceGateway(sourceRpc, provider, sourceAddress, anchor.firstHeight);
-    const getDirectory = (): string =>
-      options.stateDirectory ?? join(homedir(), ".local", "state", "pelagic-ethereum");
+    const getDirectory = (): string => options.stateDirectory ?? getDefaultStateDirectory();
     const fileName =
       `budget-${chainId}-${destination.address}-${sender.address}.json`.toLowerCase();
     const budget = new Budget(
