@@ -3,6 +3,7 @@
 use pelagic_types::identifiers::{Height, PeerId, Position};
 use pelagic_types::message::{MAX_REQUESTED_OUTCOME_COUNT, Outcome, Wait};
 use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::report::Step;
 
 use super::Certifier;
 use crate::agreement::collector::{MIN_RUN_LENGTH, Repetition};
@@ -36,6 +37,11 @@ impl Certifier {
                 context.trigger_timer(Timer::Agreement);
             }
         }
+    }
+
+    /// Takes in that the collector `sender` has the outcome of each step up to about `heights`.
+    pub fn handle_offer(&mut self, context: &mut Context, sender: PeerId, heights: [Height; Step::COUNT]) {
+        self.collector.handle_offer(context, sender, heights);
     }
 
     /// Sends `sender` the newest outcomes of `heights`. For final ones it sends only the highest final certificate, from

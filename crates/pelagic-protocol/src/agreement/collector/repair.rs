@@ -12,7 +12,7 @@ use pelagic_types::identifiers::{Height, PeerId, Position};
 use pelagic_types::message::{MAX_REQUESTED_OUTCOME_COUNT, Message, Wait};
 use pelagic_types::report::Step;
 
-use super::budget::{Budget, REQUEST_LIMIT};
+use super::budget::{Budget, REQUEST_LIMIT, RETRY_LIMIT};
 use super::collection::Collection;
 use super::recipients::Source;
 use super::standing::is_distant;
@@ -41,6 +41,8 @@ pub(super) struct Repair {
     next_notice_times: [Duration; Step::COUNT],
     /// The requests of each peer that has recently sent one.
     budgets: BTreeMap<PeerId, Budget>,
+    /// The answers to the offers of each collector that has recently got one.
+    offer_budgets: BTreeMap<PeerId, Budget>,
 }
 
 /// Returns the time between two notices. A member's timeout survives the loss of one.
@@ -150,7 +152,8 @@ impl Collector {
     }
 
     /// Asks `sender` for each late outcome up to the offered `heights`. One that is only in a queue has preceded the offer.
-    pub fn handle_offer(&self, context: &mut Context, sender: PeerId, heights: [Height; Step::COUNT]) {
+    /// An answer is up to 40 times as long as the offer. Most offers follow a retry, so the answers have the same limit.
+    pub fn handle_offer(&mut self, context: &mut Context, sender: PeerId, heights: [Height; Step::COUNT]) {
         if self.is_saturated || !self.standing.is_collector(&sender) {
             return;
         }
@@ -162,8 +165,11 @@ impl Collector {
                 context.now >= awaited.signed_at + self.sources.compute_repair_delay(context, awaited.step);
             (is_late && height <= heights[awaited.step as usize]).then_some(height)
         }));
+        self.repair.offer_budgets.retain(|_, budget| !budget.is_unused(context.now));
         for heights in missing.chunks(MAX_REQUESTED_OUTCOME_COUNT) {
-            context.send_message([sender], Message::OutcomeRequest(heights.to_vec()));
+            if self.repair.offer_budgets.entry(sender).or_default().poll_unit(context, RETRY_LIMIT) {
+                context.send_message([sender], Message::OutcomeRequest(heights.to_vec()));
+            }
         }
     }
 

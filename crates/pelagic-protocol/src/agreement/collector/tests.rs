@@ -273,3 +273,20 @@ fn member_without_a_nearby_source_names_the_collector_that_announced_last() {
         assert_eq!(harness.collector.list_sources(&harness.context, POSITION, Step::Sign), expected);
     }
 }
+
+#[test]
+fn offers_of_one_collector_are_answered_within_its_own_budget() {
+    let mut harness = Harness::new(6);
+    [4, 5].into_iter().for_each(|rank| harness.add_collector(rank, Step::Vote, 1, None));
+    let [flooding, other] = [4, 5].map(|rank| harness.fixture.get_peer(harness.find_member(rank)));
+    let Harness { context, collector, .. } = &mut harness;
+    collector.record_own_signature(context, POSITION, Step::Vote, &[]);
+    let mut count_requests = |sender, now_ms| {
+        context.now = Duration::from_millis(now_ms);
+        (0..1000).for_each(|_| collector.handle_offer(context, sender, [Height(u64::MAX); Step::COUNT]));
+        let messages = take_messages(context).into_iter();
+        messages.filter(|(_, message)| *message == Message::OutcomeRequest(vec![Height(1)])).count()
+    };
+    let counts = [(flooding, 1000), (other, 1000), (flooding, 1250)];
+    assert_eq!(counts.map(|(sender, now_ms)| count_requests(sender, now_ms)), [193, 193, 16]);
+}
