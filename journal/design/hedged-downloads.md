@@ -23,3 +23,16 @@ Six proxies shared one link to a validator. A pruned relay fetched three chunks 
 
 So surviving a slow source costs up to a third more bytes on a slow link. Where that exceeds a client's 10 s, the download continues for its next request.
 Each source that trickles now delays a healthy one by about 1 s instead of 0.5 s.
+
+## One hedge per shared link
+
+The column "now" above still failed at 40 kB/s. There the chunk and six streams take 9.2 of the request's 10 s, so 32 kB remain for hedges, and each takes about 20 kB.
+A hedge that slows the best attempt to 75% of its peak shows that the link is the bottleneck. The pause is then eight times as long, while that attempt keeps a quarter of its peak.
+
+| option | three chunks at 40 kB/s, three runs |
+| --- | --- |
+| A pause four times as long, in each race by itself | 503 for all nine, presumably since the enclosing race still asks for the range after 3 s |
+| **Eight times, shared with the enclosing race** | 9.7 to 9.9 s, 389 to 395 kB. 0.4.0 in one run: 9.2 s, 368 kB |
+
+`import` at 150 kB/s took 8.1 s and 1.21 MB, in one run. One hedge remains, so links of about 37 to 39 kB/s (computed) get a 503 that 0.4.0 avoided.
+Two slow sources that share a link of their own, or whose rate varies, can now delay a healthy third by up to 32 s instead of 4 s, in proportion to the cancelled bytes.
