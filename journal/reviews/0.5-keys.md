@@ -8,7 +8,7 @@ A model that did not write them reviewed the fixes of bugs 133, 134, 144 (the le
 | --- | --- |
 | [Three new ways](../bugs/new-floors-for-wiped-members.md) in which a wiped member derives a share that it had erased. Each showed twice, and not in 0.4.0 or without its trigger | Two are fixed. A stale list on an earlier host is open |
 | [A move back](../bugs/new-move-revoked-the-retained-floor.md) brought bug 133 back | Fixed |
-| The simulator's seed 1461, an `overload` one, had 74 of 5,662 heights above 2 s. That ended `check-mutations` before its first mutation | Reported. It has no refresh or disk loss, and was not bisected |
+| The simulator's seed 1461, an `overload` one, had 74 of 5,662 heights above 2 s. That ended `check-mutations` before its first mutation | Not fixed or bisected. It has no refresh or disk loss. Seeds 0 to 1999 pass on a later commit, probably only because their schedules changed. All 69 mutations were detected |
 
 ## Held
 
