@@ -32,6 +32,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Forks without a proposer](design/optimistic-views.md)
 - [Sources, deputies and the cost of a round](design/outcome-sources.md)
 - [Reproducing overload](design/overload-model.md)
+- [Repair by runs, and what remains of the reaction to a lag](design/repair-by-runs.md)
 
 ## Ceremonies
 
@@ -52,6 +53,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Finishing handoffs on busy hosts](design/handoffs-on-busy-hosts.md)
 - [The arithmetic of a reshare](design/reshare-arithmetic.md)
 - [The cost of verifiable encryption](design/verifiable-encryption.md)
+- [How many members keep a part](design/holder-margin.md)
 
 ## Identities and keys
 
@@ -66,6 +68,8 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Keeping secrets out of swap](design/secrets-in-memory.md)
 - [Signed identities and the identity table](design/signed-identities.md)
 - [Identities that name no chain or no staker](design/unbound-identities.md)
+- [What `decommission` and `migrate` may erase](design/erasing-commands.md)
+- [A floor that outlives the data directory](design/retained-floor.md)
 
 ## Readiness and recovery
 
@@ -91,6 +95,8 @@ The history of the project's decisions, with the options that failed. The [docum
 - [How many syncs a journal commit waits for](design/journal-copies.md)
 - [The signing journal](design/signing-journal.md)
 - [Torn writes and damaged commits](design/torn-writes.md)
+- [A proposer cannot choose the tallies](design/complete-tallies.md)
+- [Keeping the bytes of a sealed height](design/immutable-heights.md)
 
 ## Transport
 
@@ -135,6 +141,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Status page](design/status-page.md)
 - [Stream fan-out](design/stream-fan-out.md), and [TLS, WebSocket and newest-only streams](design/tls-in-the-relay.md)
 - [TypeScript client](design/typescript-client.md)
+- [Hedged downloads on a shared link](design/hedged-downloads.md)
 
 ## Ethereum
 
@@ -147,6 +154,10 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The adapter's rosters with bound identities](design/adapter-rosters.md)
 - [Solidity verifier](design/solidity-verifier.md)
 - [Verified reads](design/verified-reads.md)
+- [Overlapping reads of the head](design/overlapping-head-reads.md)
+- [What the relayer takes from its servers](design/relayer-replies.md)
+- [A reply is a hint](design/reply-is-a-hint.md)
+- [Filters across a proxy's restart](design/stored-filters.md)
 
 ## Test tools
 
@@ -177,6 +188,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The full-size runs of version 0.2](measurements/release-runs-0.2.md)
 - [Long searches of seeds](measurements/seed-searches-0.3.md)
 - [Time of the test suite](measurements/test-time.md)
+- [How often the directed overload tests of 0.4.0 fail on other seeds](measurements/failure-rates-0.4.md)
 
 ## Reviews
 
@@ -210,3 +222,12 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Sixth pass over safety, before 0.3](reviews/safety-review-sixth-pass.md)
 - [Third pass over safety, before 0.3](reviews/safety-review-third-pass.md)
 - [Review of the verifiable encryption](reviews/verifiable-encryption-review.md)
+- [Review of the fixes of a validator's answers](reviews/0.5-answers.md)
+- [Review of the fixes of the Ethereum connectors](reviews/0.5-ethereum.md)
+- [A model's review of the fixes of 154 to 157 and 159](reviews/0.5-history.md)
+- [Review of the fixes to floors, holders and refreshes](reviews/0.5-keys.md)
+- [A model's review of the fixes of 148 to 150](reviews/0.5-liveness.md)
+- [Review of the fixes of the operator's tools](reviews/0.5-operator.md)
+- [A model's review of the relayer's fixes (168, 169, the stuck bid)](reviews/0.5-relayer.md)
+- [Review of the fixes to watchers, discovery, full relays and the status page](reviews/0.5-streams.md)
+- [Review of the testers' own fixes](reviews/0.5-testers-fixes.md)
