@@ -240,8 +240,10 @@ impl Transfer {
             }
             TransferOutcome::Verified { peer, first_height, verdict, .. } => {
                 let absent = self.absent.get_mut(&first_height)?;
-                // A fingerprint can collide, so only the whole chunk shows whether a source lies.
-                (absent.fingerprints, absent.holder, absent.is_verifying) = (None, None, false);
+                // A fingerprint can collide, so only the whole chunk shows whether a source lies. In a review only the
+                // proposer may hold that, so no other peer can cause its upload.
+                absent.fingerprints.take_if(|_| self.trust == ChunkTrust::Seal || peer == self.source);
+                (absent.holder, absent.is_verifying) = (None, false);
                 if let Some(Err(error)) = verdict {
                     context.report_misbehavior(peer, error.into());
                 }

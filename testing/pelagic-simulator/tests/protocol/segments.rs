@@ -1,5 +1,6 @@
 //! The seals of ended epochs, the copy by hashes, and readiness without the archive.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use pelagic_certificate::Certificate;
@@ -8,7 +9,7 @@ use pelagic_protocol::types::message::{Message, Request, SegmentMessage};
 use pelagic_protocol::types::store::StoredSegments;
 use pelagic_protocol::{Input, StatusReport, UnreadyReason};
 use pelagic_segment::Seal;
-use pelagic_simulator::{Parameters, Role, Simulation};
+use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
 use crate::support::*;
 
@@ -77,6 +78,17 @@ fn check_seals_of_variants(max_latency_ms: u64) -> bool {
 /// One member proposes, and its link carries only one copy of a chunk that no other member has stored.
 #[test]
 fn reviewers_serve_each_other_the_chunks_of_a_proposal() {
+    check_seal_from_one_copy(false);
+}
+
+/// Only the proposer serves a whole chunk, so no other member must be able to make a reviewer request one.
+#[test]
+fn reviewers_serve_each_other_beside_members_that_serve_false_differences() {
+    check_seal_from_one_copy(true);
+}
+
+/// If `has_false_differences`, the dishonest members answer each request for a chunk with a difference without parts.
+fn check_seal_from_one_copy(has_false_differences: bool) {
     let mut simulation = Simulation::new(Parameters {
         committee_size: 10,
         epoch_length: 60,
@@ -94,16 +106,33 @@ fn reviewers_serve_each_other_the_chunks_of_a_proposal() {
     let is_unique =
         |index: &usize| (0..10).filter(|other| read_records(*other) == read_records(*index)).count() == 1;
     let proposer = correct.iter().copied().find(is_unique).expect("a member has its own variants");
-    let mut served_reviewer = None;
+    let (mut served_reviewer, (response_sender, false_responses)) = (None, mpsc::channel());
     simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload) {
+        Ok(Message::Request(request @ Request::Chunk { .. }))
+            if has_false_differences && !correct.contains(&envelope.recipient) =>
+        {
+            let (sender, recipient) = (envelope.recipient, envelope.sender);
+            let payload = Message::Response { request, payload: vec![0; 4] }.encode().into();
+            response_sender.send(Envelope { sender, recipient, lane: envelope.lane, payload }).unwrap();
+            false
+        }
         Ok(Message::Response { request: Request::Chunk { .. }, .. }) if envelope.sender == proposer => {
-            *served_reviewer.get_or_insert(envelope.recipient) == envelope.recipient
+            correct.contains(&envelope.recipient)
+                && *served_reviewer.get_or_insert(envelope.recipient) == envelope.recipient
         }
         Ok(message) => !is_proposal(&message) || envelope.sender == proposer,
         Err(_) => true,
     });
-    let is_sealed = |simulation: &Simulation| get_status(simulation, proposer).unsealed_segment_count == 0;
-    assert!(simulation.run_until(Duration::from_secs(400), is_sealed));
+    let (deadline, mut false_count) = (simulation.now + Duration::from_secs(400), 0);
+    while get_status(&simulation, proposer).unsealed_segment_count > 0 {
+        assert!(simulation.now < deadline, "no seal after {false_count} false differences");
+        simulation.advance_time(Duration::from_millis(10));
+        for envelope in false_responses.try_iter() {
+            simulation.inject_message(envelope);
+            false_count += 1;
+        }
+    }
+    assert_eq!(false_count > 0, has_false_differences);
     assert_served_seal(&simulation, proposer, 0);
 }
 
