@@ -33,6 +33,8 @@ This was not changed: those votes do arrive late, and the rule also keeps a memb
 - `finalizer.test.ts`: the old test required that an unchecked head reach the node. The new one requires `SYNCING` and unchanged tags for a contradicting head, keeps the assertion of `no_certificates`,
   and adds a head that needs no relay. It is as strict.
 - `reviewers_serve_each_other_the_chunks_of_a_proposal`, changed in this review: the one copy now goes to a correct member, which then has to serve the others.
+- `sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk`, an expected failure, no longer failed after 146, since reviewers served that chunk from memory. It now restarts the nodes first.
+  Two wrong guesses blamed the schedule: neither other latencies nor delayed repairs of the peers brought the failure back.
 
 No document narrows a promise. `participation.md` omits fewer heights, and states a stronger bound on the median.
 

@@ -239,6 +239,11 @@ fn repair_of_one_sealed_record_requests_no_whole_chunk() {
 #[should_panic(expected = "has changed the bytes")]
 fn sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk() {
     let (mut simulation, height) = create_sealed_variants();
+    // A reviewer would still serve the chunk from memory.
+    for index in 0..4 {
+        simulation.crash_node(index);
+        simulation.start_node(index);
+    }
     let last_height = height.next_multiple_of(HANDOFF_HEIGHT);
     let other_heights =
         Vec::from_iter((last_height + 1 - HANDOFF_HEIGHT..last_height).filter(|other| *other != height));
