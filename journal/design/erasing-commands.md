@@ -48,6 +48,8 @@ A live directory whose share 0.4.0 has listed looks like a restored backup: both
 
 The process that wrote that record held every secret of the directory, and the old release never opens them again. A backup with the record is younger, so only this release can have erased one of its secrets, and it adds the entry first. Both facts are durable, so a failed first start costs nothing. If the switch interrupted an erasure, the protocol repeats it.
 
+That argument was wrong for a backup that is extracted over the directory, and for a start on another copy. [Both revived a share](../bugs/128-switch-revived-an-erased-share.md), so the record's certificate now bounds the exception, and any erasure ends it.
+
 The first version required the record to name wire version 8. A switch from 0.3.0 on processes still lost the key, because that release records 6 and its successor's version.
 
 ## Remaining

@@ -112,10 +112,10 @@ impl DataDirectory {
         locations: Vec<RecordLocation>,
         wrapping: Wrapping,
     ) -> Result<(), FileError> {
-        let has_left_0_4 = UpgradeRecord::read_from(&self.path)?.is_some_and(|record| {
+        let switch = UpgradeRecord::read_from(&self.path)?.filter(|record| {
             (record.get_wire_version()..record.get_next_wire_version()).contains(&WIRE_VERSION_0_4)
         });
-        self.secrets.open_secrets(owner, locations, wrapping, has_left_0_4)
+        self.secrets.open_secrets(owner, locations, wrapping, switch.as_ref())
     }
 
     /// Takes over a secret file from outside the directory, and erases it unless it is read-only. It follows
@@ -167,6 +167,11 @@ impl DataDirectory {
     /// Returns whether a start might not get the keys of the wrapped secrets, or a write or erasure awaits the vault.
     pub fn is_vault_failing(&self) -> bool {
         self.secrets.is_vault_failing()
+    }
+
+    /// Like [`Self::is_vault_failing`], but also during [`Self::wait_for_vault`], whose first call may hang or be slow.
+    pub fn can_restart_lose_secrets(&self) -> bool {
+        self.secrets.can_restart_lose_secrets()
     }
 
     /// Returns once a start could read every wrapped secret. Until then, this process may have the only copy.

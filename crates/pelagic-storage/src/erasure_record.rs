@@ -13,18 +13,19 @@ mod entries;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use pelagic_certificate::Certificate;
 use pelagic_types::bytes::{Bytes, Hash};
-use pelagic_types::identifiers::CeremonyId;
+use pelagic_types::identifiers::{CeremonyId, ControlLogId};
 use pelagic_types::secret_name::SecretName;
 use zeroize::Zeroizing;
 
-use self::entries::{Entries, FloorMark};
+use self::entries::{Entries, FloorMark, find_ceremony};
 use crate::Owner;
 use crate::blobs::read_file;
 use crate::files::{Disk, FileError, allow_missing, append_suffix};
 
 const SUFFIXES: [&str; 2] = [".erased-v1.bin", ".erased-v1-copy.bin"];
-/// The name of the entry that [`ErasureRecord::unlist_switched_secrets`] adds. It has no content.
+/// The name of the entry that ends [`ErasureRecord::unlist_switched_secrets`]. It has no content.
 const SWITCH_ENTRY: &str = "switch from 0.4";
 
 type ReadResult = Result<Option<Vec<u8>>, FileError>;
@@ -149,10 +150,15 @@ impl ErasureRecord {
         if secrets.iter().any(|(name, _)| Some(*name) == floor_name.as_deref()) {
             self.entries.revoke_floor();
         }
-        secrets
-            .iter()
-            .for_each(|(name, content)| self.entries.add_secret(name, content, stored_names.clone()));
-        if secrets.is_empty() { Ok(()) } else { self.repair_files() }
+        if secrets.is_empty() {
+            return Ok(());
+        }
+        for (name, content) in secrets {
+            self.entries.add_secret(name, content, stored_names.clone());
+        }
+        // Another copy of the directory may have the record of a switch, and one of `secrets`.
+        self.entries.add_secret(SWITCH_ENTRY, &[], std::iter::empty());
+        self.repair_files()
     }
 
     /// Durably removes a secret that the node stores again.
@@ -178,17 +184,22 @@ impl ErasureRecord {
 
     /// Durably removes the `secrets` of a directory that has switched from version 0.4.0 or earlier to a later one, but only once.
     ///
-    /// Version 0.4.0's `decommission` also listed the secrets of a copy. The switching process held all of `secrets`, and only
-    /// a start that has passed this call can have erased one since. So no backup with the record of the switch has an erased
-    /// secret before then.
+    /// Version 0.4.0's `decommission` also listed the secrets of a copy. Each secret that the protocol has erased stays listed:
+    /// one from before the switch is obsolete at its `certificate`, and any later erasure has ended this exception.
     pub(crate) fn unlist_switched_secrets(
         &mut self,
         secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
+        certificate: Option<&Certificate>,
     ) -> Result<(), FileError> {
         if self.contains_secret(SWITCH_ENTRY, &[]) {
             return Ok(());
         }
-        secrets.iter().try_for_each(|(name, content)| self.remove_secret(name, content))?;
+        let first_ceremony = certificate.map(|certificate| find_first_live_ceremony(secrets, certificate));
+        for (name, content) in secrets {
+            if find_ceremony(name).is_none_or(|ceremony| Some(ceremony) >= first_ceremony) {
+                self.remove_secret(name, content)?;
+            }
+        }
         self.add_secrets(&[(SWITCH_ENTRY, &[])], std::iter::empty())
     }
 
@@ -220,6 +231,19 @@ impl ErasureRecord {
         results.iter().flatten().flatten().for_each(|content| self.entries.merge_encoding(content));
         results
     }
+}
+
+/// Returns the ceremony of the share among `secrets` that `certificate` names. Without that share, returns the first
+/// ceremony of its epoch, since no later sharing comes from an earlier one.
+fn find_first_live_ceremony(
+    secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
+    Certificate { body, .. }: &Certificate,
+) -> CeremonyId {
+    let ceremony = secrets.keys().find_map(|name| match SecretName::parse_name(name)? {
+        SecretName::Share { ceremony, root } if root.0 == body.transcript_root => Some(ceremony),
+        _ => None,
+    });
+    ceremony.unwrap_or(CeremonyId { log: ControlLogId::from_epoch(body.epoch), index: 0 })
 }
 
 fn require_readable_file(results: [ReadResult; 2]) -> Result<(), FileError> {

@@ -34,10 +34,10 @@ pub(crate) use self::secret_files::WRAPPED_SUFFIX;
 pub use self::secret_files::Wrapping;
 use self::wrapping::is_vault_error;
 pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
-use crate::Owner;
 use crate::blobs::{BlobDirectory, read_file};
 use crate::erasure_record::{ErasureRecord, RecordLocation};
 use crate::files::{Disk, FileError, get_parent_directory};
+use crate::{Owner, UpgradeRecord};
 
 /// The name under which the erasure record lists a file of [`SecretDirectory::import_file`].
 const IMPORTED_FILE: &str = "imported file";
@@ -57,6 +57,10 @@ pub(crate) struct SecretDirectory {
     has_failed_check: AtomicBool,
     /// The calls of [`Self::retry_on_vault_failure`] that await the vault.
     retrying_count: AtomicUsize,
+    /// Whether [`Self::wait_for_vault`] has begun for wrapped secrets. The process ends after it.
+    has_begun_vault_wait: AtomicBool,
+    /// Whether `state` has [`Wrapping::Enabled`]. A call of the vault that hangs holds that lock.
+    is_wrapping: AtomicBool,
 }
 
 struct State {
@@ -75,21 +79,24 @@ impl SecretDirectory {
             erasures: Mutex::default(),
             has_failed_check: AtomicBool::new(false),
             retrying_count: AtomicUsize::new(0),
+            has_begun_vault_wait: AtomicBool::new(false),
+            is_wrapping: AtomicBool::new(false),
         }
     }
 
     /// Erases each secret that the record at `locations` lists, and converts the others for `wrapping`. Every later erasure
-    /// is added to that record. Restores the floor that it has retained. With `has_left_0_4`, it first applies
-    /// [`ErasureRecord::unlist_switched_secrets`].
+    /// is added to that record. Restores the floor that it has retained. With the record of a `switch` from version
+    /// 0.4.0 or earlier, it first applies [`ErasureRecord::unlist_switched_secrets`].
     pub(crate) fn open_secrets(
         &self,
         owner: Owner,
         locations: Vec<RecordLocation>,
         wrapping: Wrapping,
-        has_left_0_4: bool,
+        switch: Option<&UpgradeRecord>,
     ) -> Result<(), FileError> {
         let mut erasures = ErasureRecord::read_from(self.files.get_disk(), owner, locations)?;
         let mut state = self.state.lock();
+        self.is_wrapping.store(matches!(wrapping, Wrapping::Enabled(_)), Ordering::Relaxed);
         state.files.wrapping = wrapping;
         let secrets = state.files.read_secrets()?;
         for name in state.files.list_wrapped_names()?.iter().filter(|name| !secrets.contains_key(*name)) {
@@ -99,8 +106,8 @@ impl SecretDirectory {
                  restored or a crash interrupted its erasure, check wrapping_key_command"
             );
         }
-        if has_left_0_4 {
-            erasures.unlist_switched_secrets(&secrets)?;
+        if let Some(switch) = switch {
+            erasures.unlist_switched_secrets(&secrets, switch.decode_certificate().as_ref())?;
         }
         for (name, content) in secrets {
             if erasures.contains_secret(&name, &content) {
@@ -204,8 +211,11 @@ impl SecretDirectory {
 
     /// Returns once a start could read every wrapped secret.
     pub(crate) fn wait_for_vault(&self) -> Result<(), FileError> {
-        let is_wrapping = matches!(self.state.lock().files.wrapping, Wrapping::Enabled(_));
-        if is_wrapping { self.retry_on_vault_failure(|| self.restore_secrets()) } else { Ok(()) }
+        if !self.is_wrapping.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        self.has_begun_vault_wait.store(true, Ordering::Relaxed);
+        self.retry_on_vault_failure(|| self.restore_secrets())
     }
 
     /// Repeats `operation` for as long as the vault fails. An error would stop the process, whose memory may hold the only
@@ -234,6 +244,11 @@ impl SecretDirectory {
     /// Returns whether the last check of the wrapping keys has failed, or a change awaits the vault. It takes no lock.
     pub(crate) fn is_vault_failing(&self) -> bool {
         self.has_failed_check.load(Ordering::Relaxed) || self.retrying_count.load(Ordering::Relaxed) > 0
+    }
+
+    /// See [`crate::DataDirectory::can_restart_lose_secrets`].
+    pub(crate) fn can_restart_lose_secrets(&self) -> bool {
+        self.is_vault_failing() || self.has_begun_vault_wait.load(Ordering::Relaxed)
     }
 
     fn restore_secrets(&self) -> Result<(), FileError> {

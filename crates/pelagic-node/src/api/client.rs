@@ -153,8 +153,7 @@ impl Host for ClientApiHost {
     }
 
     async fn check_health(&self) -> Result<(), ApiError> {
-        // A restart could lose the share.
-        if self.directory.is_vault_failing() {
+        if self.directory.can_restart_lose_secrets() {
             return Ok(());
         }
         self.diagnose_with_timeout().await.map(drop)

@@ -170,10 +170,14 @@ fn read_u32(entry: &Entry, offset: usize) -> u32 {
 }
 
 fn find_log(name: &str) -> Option<u32> {
+    find_ceremony(name)?.log.0.try_into().ok()
+}
+
+pub(super) fn find_ceremony(name: &str) -> Option<CeremonyId> {
     match SecretName::parse_name(name)? {
         SecretName::Share { ceremony: position, .. }
         | SecretName::FreshKey(position)
-        | SecretName::Floor(position) => position.log.0.try_into().ok(),
+        | SecretName::Floor(position) => Some(position),
         _ => None,
     }
 }

@@ -35,7 +35,7 @@ fn list_locations(root: &Path) -> Vec<RecordLocation> {
 fn open_directory(root: &Path) -> SecretDirectory {
     fs::create_dir_all(root.join("data/secrets")).unwrap();
     let secrets = SecretDirectory::new(&Disk::REAL, root.join("data/secrets"));
-    secrets.open_secrets(create_owner(), list_locations(root), Wrapping::Disabled, false).unwrap();
+    secrets.open_secrets(create_owner(), list_locations(root), Wrapping::Disabled, None).unwrap();
     secrets
 }
 

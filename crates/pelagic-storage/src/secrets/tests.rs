@@ -95,7 +95,7 @@ impl Host {
         let secrets = SecretDirectory::new(&Disk::REAL, self.directory.path().join("secrets"));
         let location = RecordLocation { prefix: self.directory.path().join("identity"), is_writable: true };
         let keys = WrappingKeys::read_from(Box::new(self.vault.clone()), owner)?;
-        secrets.open_secrets(owner, vec![location], select_wrapping(keys), false).map(|()| secrets)
+        secrets.open_secrets(owner, vec![location], select_wrapping(keys), None).map(|()| secrets)
     }
 
     /// Returns a host with the same vault and a copy of the secrets, but no erasure record.

@@ -10,7 +10,7 @@ use crate::support::network::{CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENG
 use crate::support::{TIMEOUT, wait_until};
 
 const COPY_WARNING: &str = "copied or restored from a backup";
-const ERASURE_RECORDS: [&str; 2] = ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"];
+pub const ERASURE_RECORDS: [&str; 2] = ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"];
 
 #[test]
 fn validator_refuses_secrets_that_other_users_can_read() {

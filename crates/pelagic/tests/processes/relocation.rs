@@ -3,17 +3,22 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
 use std::process::{Output, Stdio};
 
 use pelagic_node::{NodeConfig, list_record_locations, transfer};
 use pelagic_protocol::SecretStore;
 use pelagic_storage::{DataDirectory, UpgradeRecord, Wrapping};
+use pelagic_test_support::fetch_url;
+use serde_json::json;
+use sha2::{Digest, Sha256};
 
 use crate::handoff::{collect_secrets, find_secrets};
-use crate::protection::{assert_backup_revives_no_share, copy_directory};
+use crate::protection::{ERASURE_RECORDS, assert_backup_revives_no_share, copy_directory};
 use crate::support::faults::compile_fault;
 use crate::support::network::{
-    CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
+    CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child,
+    derive_main_block,
 };
 use crate::support::node::Node;
 use crate::support::{TIMEOUT, wait_until};
@@ -187,6 +192,77 @@ fn list_copy_as_erased(config: &NodeConfig) {
     directory.read_secrets().unwrap().iter().for_each(|(name, _)| directory.erase_secret(name).unwrap());
     drop(directory);
     fs::remove_dir_all(&config.data_directory).unwrap();
+    remove_switch_entry(config);
+}
+
+/// Removes the entry of the list of erased secrets that version 0.4.0 did not write.
+fn remove_switch_entry(config: &NodeConfig) {
+    let switch_entry = Sha256::digest(b"pelagic-erased-secret-v1switch from 0.4\0");
+    for name in ERASURE_RECORDS {
+        let path = config.identity_file.with_file_name(name);
+        let content = fs::read(&path).unwrap();
+        let entries = Vec::from_iter(content.chunks(32).filter(|entry| *entry != &switch_entry[..]));
+        fs::write(path, entries.concat()).unwrap();
+    }
+}
+
+/// Records in the directory of validator 0 a switch from 0.4.0 at `height`, whose certificate validator 1 supplies.
+fn record_switch(network: &Network, height: u64) {
+    let url = format!("{}/v1/certificates/{height}.bin", network.nodes[1].client_url);
+    let response = wait_until("the certificate is stored", TIMEOUT, || {
+        Some(fetch_url(&url)).filter(|response| response.status == 200)
+    });
+    let record =
+        json!({"final_height": height, "wire_version": 8, "certificate": hex::encode(response.body)});
+    fs::write(network.nodes[0].data_directory.join("upgrade-v1.json"), record.to_string()).unwrap();
+}
+
+/// Returns a network whose stopped validator 0 has erased the returned share, which its `backup` still has.
+fn create_network_with_erased_share() -> (Network, PathBuf) {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    copy_directory(&network, "data", "backup");
+    let share_path = network.list_files(0, "secrets", "share-").remove(0);
+    network.start_nodes([0]);
+    network.finalize_height(DEFAULT_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.finalize_height(EPOCH_LENGTH + 1);
+    wait_until("the share is erased", TIMEOUT, || (!share_path.exists()).then_some(()));
+    network.kill_nodes([0]);
+    (network, share_path)
+}
+
+/// Starts validator 0 without peers, from which it could learn that a share is obsolete.
+fn start_alone(network: &mut Network) {
+    network.kill_nodes(1..4);
+    network.start_nodes([0]);
+    network.processes[0].as_mut().unwrap().wait_for_output("the validator started");
+}
+
+#[test]
+fn directory_of_a_switch_revives_no_share_that_its_copy_has_erased() {
+    let (mut network, share_path) = create_network_with_erased_share();
+    fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
+    copy_directory(&network, "backup", "data");
+    record_switch(&network, 1);
+    start_alone(&mut network);
+    assert!(!share_path.exists());
+}
+
+#[test]
+fn switch_from_0_4_keeps_only_the_listed_share_that_is_in_use() {
+    let (mut network, erased_path) = create_network_with_erased_share();
+    let live_path = network.list_files(0, "secrets", "share-").remove(0);
+    copy_directory(&network, "data", "copy");
+    let data_directory = network.locate_file(0, "copy");
+    list_copy_as_erased(&NodeConfig { data_directory, ..network.nodes[0].load_config() });
+    // The backup is extracted over the directory. Its history does not show that its share is obsolete.
+    copy_directory(&network, "data/secrets/.", "backup/secrets");
+    fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
+    copy_directory(&network, "backup", "data");
+    record_switch(&network, EPOCH_LENGTH + 1);
+    start_alone(&mut network);
+    assert_eq!([erased_path.exists(), live_path.exists()], [false, true]);
 }
 
 /// Returns a network whose stopped validator 0 lists its share as erased, and has switched between those wire versions.

@@ -187,12 +187,14 @@ const FILE_VAULT: &str = r#"cd "$0" || exit 1
     list) ls ;;
     esac"#;
 
-/// Returns a network whose validators 0 and 1 share a vault, and the directory of that vault.
+/// Returns a network whose validators 0 and 1 share a vault, and the directory of that vault. Each call hangs while
+/// that path exists with the extension `hang`.
 fn start_with_shared_vault() -> (Network, PathBuf) {
     let mut network = Network::create(CURRENT_BINARY, 4, None);
     let vault = network.workspace.join("vault");
     fs::create_dir(&vault).unwrap();
-    let command = ["sh", "-c", FILE_VAULT, vault.to_str().unwrap()].map(String::from);
+    let script = format!("while [ -e \"$0.hang\" ]; do sleep 0.1; done\n{FILE_VAULT}");
+    let command = ["sh", "-c", &script, vault.to_str().unwrap()].map(String::from);
     for node in &network.nodes[..2] {
         node.edit_config(|config| config.wrapping_key_command = command.clone().into());
     }
@@ -233,8 +235,8 @@ fn stopping_member_refills_a_vault_that_has_just_lost_its_keys() {
     network.finalize_height(2);
 }
 
-#[test]
-fn member_that_awaits_its_vault_at_a_switch_asks_for_no_restart() {
+/// Like [`start_with_shared_vault`], with an upgrade at the next height.
+fn start_with_scheduled_upgrade() -> (Network, PathBuf) {
     let (mut network, vault) = start_with_shared_vault();
     write_next_binary(&network, "");
     for index in 0..4 {
@@ -242,6 +244,29 @@ fn member_that_awaits_its_vault_at_a_switch_asks_for_no_restart() {
         reload_config(&network, index);
         network.processes[index].as_mut().unwrap().wait_for_output("reloaded the configuration");
     }
+    (network, vault)
+}
+
+#[test]
+fn member_whose_vault_hangs_at_a_switch_asks_for_no_restart() {
+    let (mut network, vault) = start_with_scheduled_upgrade();
+    fs::write(vault.with_extension("hang"), "").unwrap();
+    network.submit_block(&derive_main_block(2));
+    let node = &network.nodes[0];
+    let is_stopping = |status: &serde_json::Value| status["state"] == "stopping";
+    node.wait_for_status("awaits its vault", TIMEOUT, is_stopping);
+    wait_until("/healthz passes", TIMEOUT, || {
+        (fetch_url(format!("{}/healthz", node.client_url)).status == 200).then_some(())
+    });
+    let status = node.wait_for_status("awaits its vault", TIMEOUT, is_stopping);
+    assert_ne!(status["problems"][0]["code"], "vault_failing", "/healthz passed only after the timeouts");
+    fs::remove_file(vault.with_extension("hang")).unwrap();
+    wait_for_switch(&mut network);
+}
+
+#[test]
+fn member_that_awaits_its_vault_at_a_switch_asks_for_no_restart() {
+    let (mut network, vault) = start_with_scheduled_upgrade();
     fs::remove_dir_all(&vault).unwrap();
     network.submit_block(&derive_main_block(2));
     for node in &network.nodes[..2] {
