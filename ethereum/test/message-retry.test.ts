@@ -1,7 +1,7 @@
 /** A retry has a bounded cost, and waits for no other message. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { toFunctionSelector } from "viem";
+import { type Hex, parseTransaction, toFunctionSelector } from "viem";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
 import { sendJson } from "../../clients/test-support/mock-server.ts";
 import { describeExcess } from "../src/relayer/messages/batch.ts";
@@ -54,4 +54,34 @@ test("skips a message that is a million blocks below the anchor's first height",
     sharers: [],
   };
   assert.match(String(describeExcess(message as unknown as Message, 2_000_000)), /its proof has/);
+});
+
+test("retries a message whose lost retries were replaced by deliveries", async (context) => {
+  const bridge = await createBridgeFixture(context);
+  const { client, waitForReceipt } = bridge.destination;
+  await bridge.sendMessage(PAYLOADS.revert);
+  const [proof] = await bridge.finalizeMessages();
+  const relayer = bridge.startRelayer();
+  await relayer.waitForOutput(/(cannot retry a failed message)/);
+  const selector = toFunctionSelector("retryMessage(bytes32,bytes,address,bytes,uint256)");
+  const lostNonces = new Set<number | undefined>();
+  bridge.destinationProxy.behavior = (exchange) => {
+    const { method, params } = exchange.request;
+    if (method !== "eth_sendRawTransaction") return forwardRequest(exchange);
+    const { data, nonce } = parseTransaction(params?.[0] as Hex);
+    const isRetry = data?.startsWith(selector);
+    if (!isRetry || (lostNonces.size === 2 && !lostNonces.has(nonce)))
+      return forwardRequest(exchange);
+    lostNonces.add(nonce);
+    exchange.response.destroy();
+  };
+  await waitForReceipt(
+    client.writeContract({ ...bridge.endpoint, functionName: "repairRecipient" }),
+  );
+  for (const count of [1, 2]) {
+    await waitUntil("a lost retry", async () => lostNonces.size === count);
+    await bridge.sendMessage(PAYLOADS.accept);
+    await bridge.finalizeMessages();
+  }
+  await waitUntil("the retry", async () => (await bridge.getStatus(proof)) === DELIVERED);
 });

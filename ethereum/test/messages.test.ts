@@ -200,6 +200,16 @@ test("replaces a corrupt budget file, and warns", (context) => {
   assert.equal(new Budget(20, () => file, assert.fail).computeAllowance(85n, 0), 5n);
 });
 
+test("keeps the budget across a restart if the state directory is unusable", {
+  todo: "expected to fail: the highest balance is only in memory",
+}, (context) => {
+  const file = join(writeTemporaryFile(context, ""), "budget.json");
+  const allowances = [100n, 85n].map((balance) =>
+    new Budget(20, () => file, String).computeAllowance(balance, 0),
+  );
+  assert.deepEqual(allowances, [20n, 5n]);
+});
+
 test("delivers within its budget if the state directory is unusable", async (context) => {
   for (const _ of listIntegers(0, 30)) await sendMessage(PAYLOADS.burnGas);
   const proofs = await finalizeMessages();

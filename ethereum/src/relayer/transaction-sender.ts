@@ -64,6 +64,8 @@ export interface Call {
   readonly gas?: bigint;
   /** Whether this call had `state.nonce` before a reorganization freed it. */
   readonly isResend?: boolean;
+  /** Called if this sender spends `state.nonce` with different `data`. */
+  readonly onReplace?: () => void;
 }
 
 /** A call with everything that its signature needs, but the fees. */
@@ -89,6 +91,8 @@ export class TransactionSender {
   readonly #options: SenderOptions;
   readonly #bidder: Bidder;
   #highestSentNonce = 0;
+  /** The `onReplace` of each call that has had `nonce`, by its `data`. */
+  #offered = { nonce: -1, callbacks: new Map<Hex, () => void>() };
   #pollProblem: Problem | undefined;
 
   constructor(rpc: PublicClient, options: SenderOptions) {
@@ -127,7 +131,12 @@ export class TransactionSender {
         continue;
       }
       this.#highestSentNonce = Math.max(this.#highestSentNonce, state.nonce);
+      if (this.#offered.nonce !== state.nonce)
+        this.#offered = { nonce: state.nonce, callbacks: new Map() };
+      if (call.onReplace) this.#offered.callbacks.set(call.data, call.onReplace);
       const hash = await this.#spendNonce(await this.#prepareCall(call, state), state);
+      for (const [data, onReplace] of this.#offered.callbacks)
+        if (!hash || data !== call.data) onReplace();
       if (!hash) continue;
       const receipt = await this.#rpc.getTransactionReceipt({ hash }).catch(() => undefined);
       if (receipt?.status === "success") return hash;

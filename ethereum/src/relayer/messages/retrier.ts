@@ -20,6 +20,7 @@ const MAX_ESTIMATE_DELAY_MS = 3_600_000;
 /**
  * Without a receipt, a retry that has reverted looks like one that another transaction has replaced.
  * So one message takes at most this many of the account's nonces per `NONCE_LIMIT_DELAY_MS`.
+ * A nonce that this process has spent with another call does not count.
  */
 const MAX_NONCE_COUNT = 2;
 const NONCE_LIMIT_DELAY_MS = 86_400_000;
@@ -95,6 +96,7 @@ export class Retrier {
           to: destination.address,
           data: encodeRetry(message),
           gas: getMinimum(gas, state.maxGas),
+          onReplace: () => this.#accountNonces.get(message.nonce)?.delete(state.nonce),
         };
       });
       this.#deleteFailure(message.nonce);
