@@ -231,3 +231,6 @@ The history of the project's decisions, with the options that failed. The [docum
 - [A model's review of the relayer's fixes (168, 169, the stuck bid)](reviews/0.5-relayer.md)
 - [Review of the fixes to watchers, discovery, full relays and the status page](reviews/0.5-streams.md)
 - [Review of the testers' own fixes](reviews/0.5-testers-fixes.md)
+- [Review of the fixes of 142, 146 and the probe](reviews/0.5-scores.md)
+- [Review of the reviewers' fixes: the switch, the answers and the relayer](reviews/0.5-second-fixes.md)
+- [Promise check of the fixes](reviews/0.5-promise-check.md)
