@@ -131,11 +131,7 @@ impl Process {
     }
 
     pub fn push_job(&mut self, scheduler: &mut Scheduler, parameters: &Parameters, job: Job) {
-        let queue = match job.get_queue() {
-            // Without stalls, no job is long enough for another to overtake it by much.
-            JobQueue::Secrets if parameters.stall_probability == 0.0 => JobQueue::Storage,
-            queue => queue,
-        };
+        let queue = job.get_queue();
         let jobs = self.jobs.entry(queue).or_default();
         jobs.push_back(job);
         if jobs.len() == 1 {

@@ -17,8 +17,10 @@ use crate::cluster::Cluster;
 pub struct Hardware {
     /// Node `index` runs on host `index % host_count`. With regions, it is a multiple of 3.
     pub host_count: usize,
-    /// The cores of each host. A fraction is a slower core.
+    /// The cores of each host that `host_core_counts` does not list. A fraction is a slower core.
     pub core_count: f64,
+    /// The core counts that differ, by host.
+    pub host_core_counts: BTreeMap<usize, f64>,
     /// The time that the hosts lose to other guests.
     pub steal: Steal,
     /// The link of each host that `host_links` does not list.
@@ -43,6 +45,7 @@ impl Hardware {
         Self {
             host_count: usize::MAX,
             core_count: 4.0,
+            host_core_counts: BTreeMap::new(),
             steal: Steal::default(),
             link,
             host_links: BTreeMap::new(),
@@ -56,6 +59,10 @@ impl Hardware {
 
     pub(super) fn find_host(&self, index: usize) -> usize {
         index % self.host_count
+    }
+
+    pub(super) fn get_core_count(&self, index: usize) -> f64 {
+        self.host_core_counts.get(&self.find_host(index)).copied().unwrap_or(self.core_count)
     }
 
     fn get_link(&self, index: usize) -> &Link {
@@ -150,7 +157,7 @@ impl Hosts {
         let Host { queues, processor } = self.get_host(cluster, index);
         let link = hardware.get_link(index);
         let delay = queues[direction as usize].push_packet(link, &mut processor.stalls, now, size)?;
-        processor.charge_cost(hardware.core_count, now, PACKET_COST);
+        processor.charge_cost(hardware.get_core_count(index), now, PACKET_COST);
         Some(delay)
     }
 }

@@ -2,6 +2,7 @@
 
 mod hosts;
 mod link;
+mod loss;
 mod packet;
 mod processor;
 mod steal;
@@ -20,7 +21,8 @@ pub use self::hosts::Hardware;
 pub(crate) use self::hosts::Usage;
 use self::hosts::{Direction, Hosts};
 pub use self::link::Link;
-use self::packet::{Content, Packet, SEGMENT_HEADER_SIZE, pack_message};
+use self::loss::LossDetectors;
+use self::packet::{Content, Packet, SEGMENT_HEADER_SIZE, compute_message_size, pack_message};
 use self::processor::{HANDSHAKE_COST, JobEnd, MESSAGE_COST};
 pub use self::steal::Steal;
 use self::stream::{Segment, Stalled, Stream};
@@ -72,6 +74,7 @@ pub(crate) struct PacketNetwork {
     endpoints: HashMap<StreamId, Endpoint>,
     /// By the local and the remote node.
     limiters: HashMap<(usize, usize), DatagramLimiter<Duration>>,
+    loss_detectors: LossDetectors,
     connection_count: u64,
     /// The messages of each node's current batch of effects.
     batches: BTreeMap<usize, Vec<Envelope>>,
@@ -129,12 +132,12 @@ impl PacketNetwork {
 
     /// Starts the job on `queue` of node `index` unless it runs. Returns when to poll again, or `None` once it is complete.
     pub fn poll_job(&mut self, cluster: Cluster<'_>, index: usize, queue: JobQueue) -> Option<Duration> {
-        let hardware = get_hardware(cluster);
+        let core_count = get_hardware(cluster).get_core_count(index);
         let processor = self.hosts.get_processor(cluster, index);
         let end = self.running_jobs.remove(&(index, queue));
-        let end = end.unwrap_or_else(|| processor.start_job(hardware.core_count, cluster.now, index));
-        let delay = Some(processor.poll_job(hardware.core_count, cluster.now, end))
-            .filter(|delay| !delay.is_zero())?;
+        let end = end.unwrap_or_else(|| processor.start_job(core_count, cluster.now, index));
+        let delay =
+            Some(processor.poll_job(core_count, cluster.now, end)).filter(|delay| !delay.is_zero())?;
         self.running_jobs.insert((index, queue), end);
         Some(delay)
     }
@@ -157,6 +160,7 @@ impl PacketNetwork {
     pub fn reset_node(&mut self, index: usize) {
         self.endpoints.retain(|id, _| id.local != index && id.remote != index);
         self.limiters.retain(|(local, _), _| *local != index);
+        self.loss_detectors.reset_node(index);
         self.running_jobs.retain(|(owner, _), _| *owner != index);
         self.batches.remove(&index);
         self.batch_ends.remove(&index);
@@ -181,7 +185,7 @@ impl PacketNetwork {
                     .fold(MESSAGE_COST * batch.len() as u32, Duration::saturating_add);
                 self.run_on_thread(cluster, id.index, cost);
                 // The batch has waited for its turn already.
-                let delay = cost.div_f64(hardware.core_count.min(1.0));
+                let delay = cost.div_f64(hardware.get_core_count(id.index).min(1.0));
                 scheduler.schedule_event(delay, Event::Packet(PacketEvent::SendBatch(id, batch)));
             }
             PacketEvent::SendBatch(id, batch) => self.send_batch(cluster, scheduler, id.index, &batch),
@@ -204,8 +208,8 @@ impl PacketNetwork {
     }
 
     fn run_on_thread(&mut self, cluster: Cluster<'_>, index: usize, cost: Duration) -> Duration {
-        let hardware = get_hardware(cluster);
-        self.hosts.get_processor(cluster, index).run_on_thread(hardware.core_count, cluster.now, index, cost)
+        let core_count = get_hardware(cluster).get_core_count(index);
+        self.hosts.get_processor(cluster, index).run_on_thread(core_count, cluster.now, index, cost)
     }
 
     /// Returns the endpoint `id`, which dials if there is no connection.
@@ -226,7 +230,7 @@ impl PacketNetwork {
                     },
                 );
                 self.hosts.get_processor(cluster, end.local).charge_cost(
-                    hardware.core_count,
+                    hardware.get_core_count(end.local),
                     cluster.now,
                     HANDSHAKE_COST,
                 );
@@ -244,12 +248,13 @@ impl PacketNetwork {
     ) {
         // The keys are the recipient and the number of copies.
         let mut datagrams: BTreeMap<(usize, u8), Vec<_>> = BTreeMap::new();
-        let has_loss = get_hardware(cluster).loss_probability > 0.0;
+        let has_loss = self.loss_detectors.has_recent_loss(cluster.now, sender);
         let conditions = NetworkConditions { has_loss, ..cluster.nodes[sender].get_network_conditions() };
         let mut written_streams = BTreeSet::new();
         for group in group_by_payload(batch) {
             let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
             let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
+            let size = if uses_datagrams { compute_message_size(&group[0].payload) } else { 0 };
             for (index, Envelope { recipient, lane, payload, .. }) in group.iter().enumerate() {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
                 let sent_at = self.connect_stream(cluster, id).signature_sent_at;
@@ -269,7 +274,11 @@ impl PacketNetwork {
                     if delivery.is_some_and(|delivery| delivery.is_signature) {
                         endpoint.signature_sent_at.get_or_insert(cluster.now);
                     }
-                    pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());
+                    pack_message(
+                        datagrams.entry((*recipient, copy_count)).or_default(),
+                        payload.clone(),
+                        size,
+                    );
                 }
                 if copy_count == 0 || is_in_fallback {
                     if !endpoint.stream.push_message(payload.clone()) {
@@ -280,11 +289,11 @@ impl PacketNetwork {
             }
         }
         for ((recipient, copy_count), datagrams) in datagrams {
-            for messages in datagrams {
+            for datagram in datagrams {
                 let build_packet = |is_copy| Packet {
                     sender,
                     recipient,
-                    content: Content::Messages { messages: messages.clone(), is_copy },
+                    content: Content::Messages { datagram: datagram.clone(), is_copy },
                 };
                 let Some(delay) = self.schedule_datagram(cluster, &build_packet(false)) else { continue };
                 for copy_index in 0..u32::from(copy_count) {
@@ -347,6 +356,7 @@ impl PacketNetwork {
         let delay = self.hosts.push_packet(cluster, index, direction, packet.get_size());
         if delay.is_none() {
             cluster.increment_counter("dropped_packets");
+            self.loss_detectors.record_drop(packet);
         }
         delay
     }
@@ -357,9 +367,10 @@ impl PacketNetwork {
         cluster.increment_counter("sent_packets");
         if hardware.find_host(packet.sender) == hardware.find_host(packet.recipient) {
             scheduler.schedule_event(Duration::ZERO, Event::Packet(PacketEvent::Receive(packet)));
-        } else if let Some(delay) = self.push_packet(cluster, packet.sender, Direction::Outbound, &packet)
-            && !hardware.draw_loss(&mut scheduler.rng, cluster.parameters.seed, ends, cluster.now + delay)
-        {
+        } else if let Some(delay) = self.push_packet(cluster, packet.sender, Direction::Outbound, &packet) {
+            if hardware.draw_loss(&mut scheduler.rng, cluster.parameters.seed, ends, cluster.now + delay) {
+                return self.loss_detectors.record_drop(&packet);
+            }
             let mut delay = delay + cluster.parameters.get_round_trip(packet.sender, packet.recipient) / 2;
             if !hardware.max_jitter.is_zero() {
                 delay += draw_duration(&mut scheduler.rng, hardware.max_jitter);
@@ -369,24 +380,26 @@ impl PacketNetwork {
     }
 
     fn receive_packet(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, packet: Packet) {
-        if packet.count_messages() > 0 && !self.admit_datagram(cluster, &packet) {
+        if packet.is_datagram() && !self.admit_datagram(cluster, &packet) {
             return cluster.increment_counter("throttled_datagrams");
         }
-        let Packet { sender, recipient, content } = packet;
+        let Packet { sender, recipient, .. } = packet;
         let backlog = self.hosts.get_processor(cluster, recipient).get_backlog(cluster.now, recipient);
-        if backlog > MAX_DATAGRAM_DELAY && !matches!(content, Content::Segment { .. }) {
+        if backlog > MAX_DATAGRAM_DELAY && packet.is_datagram() {
+            self.loss_detectors.record_drop(&packet);
             return cluster.increment_counter("dropped_packets");
         }
+        self.loss_detectors.record_arrival(cluster.now, &packet);
         let build_id = |lane| StreamId { local: recipient, remote: sender, lane };
-        match content {
+        match packet.content {
             Content::Segment { lane, connection_id, segment } => {
                 self.receive_segment(cluster, scheduler, build_id(lane), connection_id, segment);
             }
-            Content::Messages { messages, .. } => {
+            Content::Messages { datagram, .. } => {
                 self.endpoints
                     .entry(build_id(Lane::Certification))
                     .and_modify(|endpoint| endpoint.signature_sent_at = None);
-                self.deliver_messages(cluster, scheduler, build_id(Lane::Certification), messages);
+                self.deliver_messages(cluster, scheduler, build_id(Lane::Certification), datagram.messages);
             }
             Content::Probe { .. } if cluster.nodes[recipient].is_paused(cluster.now) => {}
             Content::Probe { sent_at } => {
@@ -435,10 +448,12 @@ impl PacketNetwork {
         messages: Vec<Arc<[u8]>>,
     ) {
         for payload in messages {
-            if id.lane == Lane::Background {
-                self.hosts.get_processor(cluster, id.local).record_download(id.local, payload.len());
+            let (processor, mut cost) = (self.hosts.get_processor(cluster, id.local), MESSAGE_COST);
+            match id.lane {
+                Lane::Background => processor.record_download(id.local, payload.len()),
+                Lane::Certification => cost += processor.compute_ticket_cost(id.local, &payload),
             }
-            self.run_on_thread(cluster, id.local, MESSAGE_COST);
+            self.run_on_thread(cluster, id.local, cost);
             let envelope = Envelope { sender: id.remote, recipient: id.local, lane: id.lane, payload };
             scheduler.schedule_process_event(
                 cluster.nodes[id.local].id,

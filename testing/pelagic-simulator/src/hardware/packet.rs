@@ -26,6 +26,13 @@ pub(crate) struct Packet {
     pub(super) content: Content,
 }
 
+#[derive(Clone)]
+pub(super) struct Datagram {
+    pub messages: Vec<Arc<[u8]>>,
+    /// The sum of their compressed sizes.
+    size: usize,
+}
+
 pub(super) enum Content {
     Segment {
         lane: Lane,
@@ -34,7 +41,7 @@ pub(super) enum Content {
     },
     /// The recipient charges no second copy to the rate limit.
     Messages {
-        messages: Vec<Arc<[u8]>>,
+        datagram: Datagram,
         is_copy: bool,
     },
     Probe {
@@ -46,11 +53,15 @@ pub(super) enum Content {
 }
 
 impl Packet {
+    pub(super) fn is_datagram(&self) -> bool {
+        !matches!(self.content, Content::Segment { .. })
+    }
+
     /// Returns the number of messages of a datagram, or 0 for a segment.
     pub(super) fn count_messages(&self) -> usize {
         match &self.content {
             Content::Segment { .. } => 0,
-            Content::Messages { messages, .. } => messages.len(),
+            Content::Messages { datagram, .. } => datagram.messages.len(),
             Content::Probe { .. } | Content::Answer { .. } => 1,
         }
     }
@@ -60,14 +71,14 @@ impl Packet {
         ETHERNET_HEADER_SIZE
             + match &self.content {
                 Content::Segment { segment, .. } => SEGMENT_HEADER_SIZE + segment.get_size(),
-                Content::Messages { messages, .. } => DATAGRAM_HEADER_SIZE + compute_content_size(messages),
+                Content::Messages { datagram, .. } => DATAGRAM_HEADER_SIZE + datagram.size,
                 Content::Probe { .. } | Content::Answer { .. } => DATAGRAM_HEADER_SIZE + PROBE_SIZE,
             }
     }
 }
 
 /// A signature names its subject and its share key by a digest. Outcomes count whole, as for a member that has not signed.
-fn compute_message_size(message: &[u8]) -> usize {
+pub(super) fn compute_message_size(message: &[u8]) -> usize {
     let mut size = MESSAGE_HEADER_SIZE + message.len();
     if let Ok(Message::Agreement(message)) = Message::decode(message)
         && let AgreementMessage::Signature { subject, signature, .. } = *message
@@ -78,15 +89,13 @@ fn compute_message_size(message: &[u8]) -> usize {
     size
 }
 
-fn compute_content_size(messages: &[Arc<[u8]>]) -> usize {
-    messages.iter().map(|message| compute_message_size(message)).sum()
-}
-
-/// Appends `message` to the last of `datagrams`, or to a new one if it does not fit.
-pub(super) fn pack_message(datagrams: &mut Vec<Vec<Arc<[u8]>>>, message: Arc<[u8]>) {
-    let size = compute_message_size(&message);
+/// Appends `message`, which takes `size` bytes, to the last of `datagrams`, or to a new one if it does not fit.
+pub(super) fn pack_message(datagrams: &mut Vec<Datagram>, message: Arc<[u8]>, size: usize) {
     match datagrams.last_mut() {
-        Some(last) if compute_content_size(last) + size <= MAX_DATAGRAM_CONTENT_SIZE => last.push(message),
-        _ => datagrams.push(vec![message]),
+        Some(last) if last.size + size <= MAX_DATAGRAM_CONTENT_SIZE => {
+            last.messages.push(message);
+            last.size += size;
+        }
+        _ => datagrams.push(Datagram { messages: vec![message], size }),
     }
 }

@@ -15,6 +15,8 @@ pub(super) const PACKET_COST: Duration = Duration::from_micros(15);
 pub(super) const MESSAGE_COST: Duration = Duration::from_micros(15);
 /// The time to sign or to combine signatures, and to verify what caused that.
 const SIGNATURE_COST: Duration = Duration::from_micros(600);
+/// The time to verify the ticket of a backup.
+const TICKET_COST: Duration = Duration::from_micros(600);
 /// The time of a handshake, at each end.
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(500);
 const JOB_COST: Duration = Duration::from_micros(300);
@@ -32,6 +34,8 @@ pub(super) struct Processor {
     threads_busy_until: BTreeMap<usize, Duration>,
     /// Each node with a signature or an outcome that it has sent.
     sent_signatures: HashSet<(usize, Vec<u8>)>,
+    /// Each node with the message of a backup whose ticket it has verified.
+    verified_tickets: HashSet<(usize, Vec<u8>)>,
     unverified_sizes: BTreeMap<usize, u32>,
     /// The core time that was available to jobs until `updated_at`.
     job_clock: Duration,
@@ -83,6 +87,13 @@ impl Processor {
             _ => return Duration::ZERO,
         };
         SIGNATURE_COST * self.sent_signatures.insert((index, key)).into()
+    }
+
+    /// Returns the cost of verifying the ticket in a message for node `index`. A repetition has none.
+    pub fn compute_ticket_cost(&mut self, index: usize, payload: &[u8]) -> Duration {
+        let Ok(Message::Agreement(message)) = Message::decode(payload) else { return Duration::ZERO };
+        let is_backup = matches!(*message, AgreementMessage::Backup { .. });
+        TICKET_COST * (is_backup && self.verified_tickets.insert((index, payload.to_vec()))).into()
     }
 
     pub fn record_download(&mut self, index: usize, size: usize) {

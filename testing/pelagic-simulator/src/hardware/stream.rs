@@ -87,6 +87,12 @@ pub(super) struct Stream {
     recovery_end: u64,
     /// The smoothed round trip and its mean deviation.
     round_trip: Option<(Duration, Duration)>,
+    /// The newest transmission that was acknowledged, and its round trip.
+    newest_echo: (u64, Duration),
+    /// How much longer an earlier transmission may take. It follows the reordering that was seen, up to the round trip.
+    reordering_window: Duration,
+    /// When the next overtaken transmission counts as lost.
+    lost_at: Option<Duration>,
     /// When data was last acknowledged, or first sent after that.
     progressed_at: Duration,
     timeout_count: u32,
@@ -116,6 +122,9 @@ impl Stream {
             slow_start_threshold: f64::INFINITY,
             recovery_end: 0,
             round_trip: None,
+            newest_echo: (0, Duration::ZERO),
+            reordering_window: Duration::ZERO,
+            lost_at: None,
             progressed_at: Duration::ZERO,
             timeout_count: 0,
             retransmit_at: None,
@@ -138,7 +147,7 @@ impl Stream {
 
     /// Returns when [`Self::poll_segment`] must be called next.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.retransmit_at.into_iter().chain(self.acknowledge_at).chain(self.paced_until).min()
+        [self.retransmit_at, self.acknowledge_at, self.paced_until, self.lost_at].into_iter().flatten().min()
     }
 
     /// Returns whether the queue had room for `message`.
@@ -188,17 +197,17 @@ impl Stream {
         }
         if let Some((transmission, sent_at)) = segment.echo {
             let sample = now - sent_at;
-            self.round_trip = Some(self.round_trip.map_or((sample, sample / 2), |(mean, deviation)| {
+            let (mean, deviation) = self.round_trip.map_or((sample, sample / 2), |(mean, deviation)| {
                 ((7 * mean + sample) / 8, (3 * deviation + mean.abs_diff(sample)) / 4)
-            }));
-            for (sequence, data) in self.in_flight.extract_if(.., |_, data| data.transmission < transmission)
-            {
-                if data.transmission >= self.recovery_end {
-                    self.window = MIN_WINDOW.max(self.window * WINDOW_DECREASE);
-                    (self.slow_start_threshold, self.recovery_end) = (self.window, self.transmission_count);
-                }
-                self.lost.insert(sequence, data);
+            });
+            self.round_trip = Some((mean, deviation));
+            if transmission < self.newest_echo.0 {
+                self.reordering_window =
+                    self.reordering_window.max(sample.saturating_sub(self.newest_echo.1)).min(mean);
+            } else {
+                self.newest_echo = (transmission, sample);
             }
+            self.detect_losses(now);
         }
         if acknowledged_count > 0 {
             self.handshake_sizes = self.handshake_sizes.get(1..).unwrap_or_default();
@@ -207,9 +216,29 @@ impl Stream {
         }
     }
 
+    /// Counts the transmissions that a later one has overtaken by the reordering window as lost.
+    fn detect_losses(&mut self, now: Duration) {
+        let (transmission, max_delay) = (self.newest_echo.0, self.newest_echo.1 + self.reordering_window);
+        let find_deadline =
+            |data: &Data| (data.transmission < transmission).then(|| data.sent_at + max_delay);
+        for (sequence, data) in
+            self.in_flight.extract_if(.., |_, data| find_deadline(data).is_some_and(|time| time <= now))
+        {
+            if data.transmission >= self.recovery_end {
+                self.window = MIN_WINDOW.max(self.window * WINDOW_DECREASE);
+                (self.slow_start_threshold, self.recovery_end) = (self.window, self.transmission_count);
+            }
+            self.lost.insert(sequence, data);
+        }
+        self.lost_at = self.in_flight.values().filter_map(find_deadline).min();
+    }
+
     /// Returns the next segment to send, with at most `max_size` bytes of data.
     pub fn poll_segment(&mut self, now: Duration, max_size: usize) -> Result<Option<Segment>, Stalled> {
         self.paced_until.take_if(|time| *time <= now);
+        if self.lost_at.is_some_and(|time| time <= now) {
+            self.detect_losses(now);
+        }
         let mut data = if self.retransmit_at.is_some_and(|time| time <= now) {
             if self.is_established()
                 && now >= self.progressed_at + get_limits(self.lane).acknowledgement_timeout
@@ -316,6 +345,28 @@ mod tests {
     #[test]
     fn loss_slows_a_transfer_and_keeps_its_order() {
         assert!(transfer_messages(0.1).unwrap() > 2 * transfer_messages(0.0).unwrap());
+    }
+
+    #[test]
+    fn reordering_that_was_seen_before_causes_no_retransmission() {
+        let (mut sender, mut receiver) =
+            (Stream::new(Lane::Background, false), Stream::new(Lane::Background, false));
+        let retransmission_counts = [0, 1].map(|second| {
+            let now = Duration::from_secs(second);
+            let segments = [(); 2].map(|()| {
+                assert!(sender.push_message(vec![0; 100].into()));
+                sender.poll_segment(now, 1448).unwrap().unwrap()
+            });
+            let mut count = 0;
+            for (segment, delay) in segments.into_iter().rev().zip([2 * ONE_WAY_DELAY, 3 * ONE_WAY_DELAY]) {
+                receiver.handle_segment(now + delay, segment);
+                sender
+                    .handle_segment(now + delay, receiver.poll_segment(now + delay, 1448).unwrap().unwrap());
+                count += usize::from(sender.poll_segment(now + delay, 1448).unwrap().is_some());
+            }
+            count
+        });
+        assert_eq!(retransmission_counts, [1, 0]);
     }
 
     #[test]

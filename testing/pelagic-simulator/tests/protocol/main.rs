@@ -27,5 +27,6 @@ mod restarts;
 mod seeds;
 mod segments;
 mod short_rounds;
+mod slow_hosts;
 mod support;
 mod trials;
