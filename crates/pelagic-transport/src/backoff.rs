@@ -35,8 +35,9 @@ impl Backoff {
         self.has_network_failure
     }
 
-    pub(super) fn has_recent_failure(&self, now: Instant) -> bool {
-        self.failure_count > 0 && now < self.failed_at + FAILURE_LIFETIME
+    /// Returns the failures in a row, unless the last one is too old to predict the next attempt.
+    pub(super) fn count_recent_failures(&self, now: Instant) -> u32 {
+        if now < self.failed_at + FAILURE_LIFETIME { self.failure_count } else { 0 }
     }
 
     pub(super) fn is_refused(&self) -> bool {

@@ -42,6 +42,11 @@ pub(crate) fn classify_message(message: &[u8]) -> usize {
     }
 }
 
+/// Returns whether finality may wait for `message`.
+pub(crate) fn is_agreement_message(message: &[u8]) -> bool {
+    classify_message(message) == 0
+}
+
 /// Returns the Background message `payload` as one of the Certification lane, if it fits that, only an admitted sender's is
 /// handled, and its answer needs no stream.
 pub(crate) fn wrap_background_message(payload: &[u8]) -> Option<Vec<u8>> {

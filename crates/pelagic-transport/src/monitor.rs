@@ -242,8 +242,14 @@ impl PeerMonitor {
         stream: TcpStream,
     ) -> Result<(), TransportError> {
         let context = &self.router.context;
-        let handshake =
-            run_handshake(context, address, stream, Purpose::Probe, Some(context.credentials.get_peer_id()));
+        let handshake = run_handshake(
+            context,
+            address,
+            stream,
+            Purpose::Probe,
+            Some(context.credentials.get_peer_id()),
+            false,
+        );
         self.finish_probe(handshake, Instant::now() + self.probe_timeout).await.map(drop)
     }
 

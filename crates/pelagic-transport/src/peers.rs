@@ -12,6 +12,7 @@ use super::backoff::Backoff;
 use super::datagram::SessionId;
 use super::error::TransportError;
 use super::limits::{LaneLimits, NON_MEMBER_QUEUE_LIMIT, RateLimiter};
+use super::message_kind::is_agreement_message;
 use super::queue::MessageQueue;
 use super::session::announcement::Announcement;
 use super::stream::address::Address;
@@ -67,6 +68,8 @@ pub(crate) struct DialPlan {
     pub(super) address: Arc<Address>,
     /// Whether a message awaits the connection, or was recently sent into a failed network path.
     pub(super) has_demand: bool,
+    /// Whether an agreement message does.
+    pub(super) is_for_agreement: bool,
     pub(super) backoff: Backoff,
 }
 
@@ -91,6 +94,8 @@ pub(crate) struct Peer<C> {
     /// The session whose stream was closed for being idle. It lasts until the next connection, or a refused dial (T14).
     suspended: Option<RemoteProcess>,
     last_queued: Option<Instant>,
+    /// Whether an agreement message was queued since the queue was last empty.
+    has_agreement_message: bool,
     backoff: Backoff,
 }
 
@@ -105,6 +110,7 @@ impl<C> Peer<C> {
             connections: Vec::new(),
             suspended: None,
             last_queued: None,
+            has_agreement_message: false,
             backoff: Backoff::new(now),
         }
     }
@@ -228,10 +234,14 @@ impl<C> PeerTable<C> {
             return;
         };
         self.dropped_count += peer.drop_expired(now, self.limits.queue_timeout);
+        let had_agreement_message = peer.has_agreement_message && !peer.queue.is_empty();
+        peer.has_agreement_message = had_agreement_message || is_agreement_message(payload);
         // A nonempty queue is already waiting for a flush, a writable socket or a connection.
-        if peer.queue.is_empty() {
-            self.actions
-                .push_back((id, if peer.connections.is_empty() { Action::Update } else { Action::Flush }));
+        if peer.connections.is_empty() {
+            let has_new_demand = peer.queue.is_empty() || peer.has_agreement_message != had_agreement_message;
+            self.actions.extend(has_new_demand.then_some((id, Action::Update)));
+        } else if peer.queue.is_empty() {
+            self.actions.push_back((id, Action::Flush));
         }
         peer.queue.push_message(now, payload.clone());
         peer.last_queued = Some(now);
@@ -362,7 +372,8 @@ impl<C> PeerTable<C> {
             || (is_recent && (peer.backoff.has_network_failure() || peer.backoff.is_refused()));
         let needs_session = self.limits.is_full_mesh && peer.suspended.is_none();
         let address = peer.address.clone().filter(|_| has_demand || needs_session)?;
-        Some(DialPlan { address, has_demand, backoff: peer.backoff })
+        let is_for_agreement = peer.has_agreement_message && !peer.queue.is_empty();
+        Some(DialPlan { address, has_demand, is_for_agreement, backoff: peer.backoff })
     }
 
     pub(super) fn record_dial_failure(&mut self, now: Instant, id: PeerId, error: &TransportError) {

@@ -4,6 +4,7 @@ mod idle_streams;
 mod saturation;
 mod sentries;
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,8 +21,14 @@ use super::*;
 
 struct EmptyChain;
 
+thread_local! {
+    /// Two per handshake between the nodes of this thread.
+    static ANNOUNCEMENT_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
 impl ChainState for EmptyChain {
     fn compute_group_key_hash(&self) -> Option<[u8; 32]> {
+        ANNOUNCEMENT_COUNT.set(ANNOUNCEMENT_COUNT.get() + 1);
         None
     }
 
@@ -127,6 +134,24 @@ impl TestNode {
             sleep(Duration::from_millis(5)).await;
         }
     }
+}
+
+#[tokio::test]
+async fn queued_message_that_the_protocol_repeats_for_the_connection_is_written_once() {
+    let [mut node, mut peer] = [1, 2].map(TestNode::start_transport);
+    node.transport.set_peers(vec![(peer.id, peer.address.to_string())]);
+    peer.transport.set_peers(vec![(node.id, "127.0.0.1:0".into())]);
+    node.transport.send_message(vec![peer.id], Lane::Certification, [3].into());
+    node.transport.flush_messages();
+    timeout(TIMEOUT, node.inbox.certification.recv()).await.expect("the connection is reported");
+    let messages = &node.transport.metrics.get_lane(Lane::Certification).messages;
+    let (poll_count, status_count) = (messages[3].clone(), messages[4].clone());
+    assert_eq!(poll_count.get(), 0, "the first write must follow the report");
+    for payload in [[3], [4]] {
+        node.transport.send_message(vec![peer.id], Lane::Certification, payload.into());
+    }
+    node.run_until(|_| status_count.get() == 1).await;
+    assert_eq!(poll_count.get(), 1);
 }
 
 #[tokio::test]

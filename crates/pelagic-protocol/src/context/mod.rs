@@ -244,13 +244,14 @@ impl Context {
         }
     }
 
-    /// Tells the admitted peers what `signer` stores. During its recovery that is urgent, since theirs may need its share.
-    pub fn announce_inventory(&mut self, signer: &Signer) {
+    /// Tells the admitted peers what `signer` stores. During its recovery that is urgent, since theirs may need its share. It
+    /// then opens no connection: a peer without `has_had_session` is told when it connects.
+    pub fn announce_inventory(&mut self, signer: &Signer, has_had_session: impl Fn(&PeerId) -> bool) {
         let (recipients, message) =
             (self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
         match signer.can_sign() {
             true => self.send_paced(recipients, message),
-            false => self.send_message(recipients, message),
+            false => self.send_message(recipients.into_iter().filter(has_had_session), message),
         }
     }
 
@@ -308,17 +309,17 @@ mod tests {
         let fixture = Fixture::new(31);
         let mut peers = Vec::from_iter((1..31).map(|index| fixture.get_peer(index)));
         peers.sort();
-        let count_recipients = |signer: &Signer| {
+        let count_recipients = |signer: &Signer, session_count: usize| {
             let mut context = fixture.create_context(0);
             context.set_admitted_peers(peers.clone().into());
-            context.announce_inventory(signer);
+            context.announce_inventory(signer, |peer| peers[..session_count].contains(peer));
             take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
         };
         let (genesis, keys) = (fixture.genesis.clone(), fixture.keys[0].clone());
         let mut signer =
             Signer::new(genesis, keys, &MemoryStore::default(), &[], 0, &Config::default()).unwrap();
-        assert_eq!(count_recipients(&signer), 30);
+        assert_eq!([30, 2].map(|session_count| count_recipients(&signer, session_count)), [30, 2]);
         fixture.start_signing(&mut signer);
-        assert!(count_recipients(&signer) < 30);
+        assert!(count_recipients(&signer, 30) < 30);
     }
 }

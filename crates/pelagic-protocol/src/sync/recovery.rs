@@ -29,6 +29,8 @@ pub(crate) struct Recovery {
     poll_at: Duration,
     poll_count: u32,
     repetition_count: u32,
+    /// Whether a peer has replied that it is ready.
+    has_ready_peer: bool,
     stage: Stage,
 }
 
@@ -55,6 +57,7 @@ impl Recovery {
             poll_at: context.now,
             poll_count: 0,
             repetition_count: 0,
+            has_ready_peer: false,
             stage: Stage::Successors { duration },
         }
     }
@@ -88,18 +91,20 @@ impl Recovery {
             }
         };
         if context.poll_interval(Timer::Control, &mut self.poll_at, interval) {
-            let peers = admitted.iter().copied();
+            // The transport dials in this order. So no peer gets all first handshakes, and few pairs dial each other at once.
+            let own_index = admitted.partition_point(|peer| *peer < context.own_peer);
+            let peers = admitted[own_index..].iter().chain(&admitted[..own_index]).copied();
             match self.stage {
                 Stage::Successors { duration } => {
-                    let own_index = admitted.partition_point(|peer| *peer < context.own_peer);
-                    let successors = peers.cycle().skip(own_index).take((admitted.len() * 3).div_ceil(8));
+                    let successors = peers.take((admitted.len() * 3).div_ceil(8));
                     self.poll_peers(context, successors, Lane::Certification);
                     self.stage = Stage::Remaining { duration };
                 }
                 Stage::Remaining { .. } => {
                     self.poll_peers(context, peers, Lane::Certification);
                     let answer_count = admitted.iter().filter(|peer| !self.poll.awaits_peer(peer)).count();
-                    match answer_count > admitted.len() / ADMISSION_DIVISOR
+                    match (self.has_ready_peer && self.repetition_count == 0
+                        || answer_count > admitted.len() / ADMISSION_DIVISOR)
                         && self.repetition_count < MAX_REPETITION_COUNT
                     {
                         true => self.repetition_count += 1,
@@ -132,14 +137,18 @@ impl Recovery {
         self.poll.await_peers_beyond(head);
     }
 
-    /// Postpones [`Stage::Remaining`] while replies keep arriving: its handshakes would only join their queue.
+    /// Postpones [`Stage::Remaining`] while replies keep arriving: its handshakes would only join their queue. A ready peer
+    /// starts that stage at once, since it shows that the others are not starting too, and so will not connect.
     pub fn record_reply(&mut self, context: &Context, peer: PeerId, status: PeerStatus) {
         if let (Stage::Remaining { duration }, Entry::Vacant(entry)) =
             (self.stage, self.replied_at.entry(peer))
         {
             entry.insert(context.now);
             let recent_times = self.replied_at.values().filter(|time| **time + duration / 2 > context.now);
-            if recent_times.count() > context.admitted_peers.len() / PROGRESS_DIVISOR {
+            self.has_ready_peer |= status.inventory.is_ready;
+            if self.has_ready_peer && self.repetition_count == 0 {
+                self.poll_at = context.now;
+            } else if recent_times.count() > context.admitted_peers.len() / PROGRESS_DIVISOR {
                 self.poll_at = self.poll_at.max(context.now + duration / 2);
             }
         }
@@ -175,6 +184,22 @@ mod tests {
             context.now += duration / 2;
             assert_eq!(count_polls(&mut recovery, &mut context), expected_counts[1]);
         }
+    }
+
+    #[test]
+    fn reply_of_a_ready_peer_starts_one_poll_of_the_remaining_peers() {
+        let fixture = Fixture::new(49);
+        let mut context = fixture.create_context(0);
+        let mut recovery = Recovery::new(&mut context);
+        let counts = [(1, false), (2, false), (3, true), (4, true)].map(|(sender, is_ready)| {
+            let mut status = PeerStatus::new(recovery.poll.get_nonce(), Default::default());
+            status.inventory.is_ready = is_ready;
+            recovery.record_reply(&context, fixture.get_peer(sender), status);
+            recovery.repeat_polls(&mut context, std::iter::empty());
+            let Some(Effect::Send { recipients, .. }) = context.poll_effect() else { return 0 };
+            recipients.len()
+        });
+        assert_eq!((counts, recovery.is_connecting()), ([18, 0, 48, 0], true));
     }
 
     #[test]

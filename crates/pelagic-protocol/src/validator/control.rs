@@ -124,6 +124,6 @@ impl Validator {
 
     pub(super) fn update_claim(&mut self) {
         let facts = self.collect_readiness_facts();
-        self.readiness.update_claim(&mut self.context, &mut self.replica, &facts);
+        self.readiness.update_claim(&mut self.context, &mut self.replica, &self.peers, &facts);
     }
 }

@@ -177,7 +177,13 @@ impl Readiness {
     }
 
     /// Makes the inventory state the readiness that follows from `facts`, and tells the peers of a change or a new share.
-    pub fn update_claim(&mut self, context: &mut Context, replica: &mut Replica, facts: &ReadinessFacts) {
+    pub fn update_claim(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        peers: &Peers,
+        facts: &ReadinessFacts,
+    ) {
         let signer = replica.get_signer_mut();
         let reasons = signer.update_readiness(facts);
         self.awaits_sync = reasons.contains(&UnreadyReason::UnsyncedHistory);
@@ -190,7 +196,7 @@ impl Readiness {
             || !(previous.stored_epoch_count..=previous.stored_epoch_count + 1).contains(&self.claim.stored_epoch_count)
             || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))
         {
-            context.announce_inventory(signer);
+            context.announce_inventory(signer, |peer| peers.has_had_session(peer));
         }
     }
 }

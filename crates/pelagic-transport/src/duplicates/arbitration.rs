@@ -25,14 +25,21 @@ use crate::stream::router::Router;
 
 const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns `session` unless another process with its identity answers on the lane of `certification`.
+/// Returns `session` unless another process with its identity answers on the lane of `certification`. It
+/// `is_at_listed_address` if this node has dialed that.
 pub(crate) async fn admit_session(
     certification: &Arc<Router>,
     session: Session,
+    is_at_listed_address: bool,
 ) -> Result<Session, TransportError> {
     let (context, peer_id) = (&certification.context, session.peer_id);
     // A low-priority thread must not take the lock of this lane.
-    let challenge = challenge_incumbent(certification.clone(), peer_id, session.announcement.instance_id);
+    let challenge = challenge_incumbent(
+        certification.clone(),
+        peer_id,
+        session.announcement.instance_id,
+        is_at_listed_address,
+    );
     let Ok(Some((incumbent_id, proof))) = context.handshake_runtime.spawn(challenge).await else {
         return Ok(session);
     };
@@ -50,10 +57,11 @@ async fn challenge_incumbent(
     router: Arc<Router>,
     peer_id: PeerId,
     instance_id: u64,
+    is_at_listed_address: bool,
 ) -> Option<(u64, DuplicateProof)> {
     let _ = timeout(
         router.context.compute_limits().connect_timeout,
-        resume_incumbent(&router, peer_id, instance_id),
+        resume_incumbent(&router, peer_id, instance_id, is_at_listed_address),
     )
     .await;
     let connection = router.access_table(|table| table.find_peer(peer_id)?.get_connection().cloned())?;
@@ -75,7 +83,12 @@ async fn challenge_incumbent(
 
 /// Opens the stream of a suspended session with another process than `instance_id`, if that still answers at the listed
 /// address, to which its datagrams went. Otherwise it ends the session, so a restart costs no timeout.
-async fn resume_incumbent(router: &Arc<Router>, peer_id: PeerId, instance_id: u64) -> Option<()> {
+async fn resume_incumbent(
+    router: &Arc<Router>,
+    peer_id: PeerId,
+    instance_id: u64,
+    is_at_listed_address: bool,
+) -> Option<()> {
     let find_suspended = || {
         router.access_table(|table| {
             let peer = table.find_peer(peer_id)?;
@@ -84,7 +97,9 @@ async fn resume_incumbent(router: &Arc<Router>, peer_id: PeerId, instance_id: u6
     };
     let (incumbent_id, address) = find_suspended().filter(|(id, _)| *id != instance_id)?;
     let probe = Box::pin(open_session(&router.context, &address, Purpose::Probe, Some(peer_id)));
-    if !probe.await.is_ok_and(|session| session.announcement.instance_id == incumbent_id) {
+    if is_at_listed_address
+        || !probe.await.is_ok_and(|session| session.announcement.instance_id == incumbent_id)
+    {
         router.access_table(|table| table.end_suspended(peer_id));
         return None;
     }

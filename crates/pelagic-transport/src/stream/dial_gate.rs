@@ -1,7 +1,7 @@
 //! Bounds the attempts to connect of one lane, whatever the size of the committee (T17).
 //!
-//! First attempts share a window, which follows the time that their handshakes take. Attempts after a failure share a rate,
-//! to which each success adds.
+//! First attempts share a window, which follows the time that their handshakes take, and those for agreement precede the
+//! others. Attempts after a failure share a rate, to which each success adds.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,11 +19,29 @@ const MIN_WINDOW: usize = 8 * UNITS_PER_ATTEMPT;
 /// With a round trip of 110 ms, this opens 145 connections per second.
 const INITIAL_WINDOW: usize = 32 * UNITS_PER_ATTEMPT;
 const MAX_WINDOW: usize = 128 * UNITS_PER_ATTEMPT;
-/// An urgent attempt costs 1, and any other [`RETRY_COST`].
+/// An urgent attempt costs 1, and any other [`AttemptKind::get_cost`].
 const RETRY_RATE: Rate = Rate { cost_per_second: 16, burst: Duration::from_secs(4) };
-const RETRY_COST: usize = 4;
 /// Peers return together, so each success pays for this many attempts.
 const RETRIES_PER_SUCCESS: usize = 4;
+
+/// Selects the queue and the budget of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum AttemptKind {
+    /// A first attempt that an agreement message awaits.
+    Agreement,
+    /// Any other without a recent failure.
+    First,
+    /// One after a failure.
+    Retry,
+    /// One after several, in a full mesh. The peer is probably down, and dials by itself when it starts, or while it lacks a quorum.
+    Absent,
+}
+
+impl AttemptKind {
+    fn get_cost(self) -> usize {
+        if self == Self::Absent { 16 } else { 4 }
+    }
+}
 
 /// The decisions of a [`DialGate`].
 struct DialBudget {
@@ -32,13 +50,14 @@ struct DialBudget {
     /// The first attempts that count against the window: when each stops to, and its number.
     slots: BTreeSet<(Instant, u64)>,
     attempt_count: u64,
-    retry_limiter: RateLimiter,
+    /// Of [`AttemptKind::Retry`] and [`AttemptKind::Absent`].
+    retry_limiters: [RateLimiter; 2],
 }
 
 impl DialBudget {
     fn new(now: Instant) -> Self {
-        let retry_limiter = RateLimiter::new(now);
-        Self { window: INITIAL_WINDOW, slots: BTreeSet::new(), attempt_count: 0, retry_limiter }
+        let retry_limiters = [(); 2].map(|()| RateLimiter::new(now));
+        Self { window: INITIAL_WINDOW, slots: BTreeSet::new(), attempt_count: 0, retry_limiters }
     }
 
     /// Returns a slot until `deadline`, or when the next one is free at the latest. An attempt without any answer does not
@@ -61,25 +80,30 @@ impl DialBudget {
     }
 
     /// Charges one attempt after a failure, or returns when that is possible.
-    fn take_retry(&mut self, now: Instant, is_urgent: bool) -> Result<(), Instant> {
-        let delay = self.retry_limiter.compute_delay(now, RETRY_RATE);
+    fn take_retry(&mut self, now: Instant, kind: AttemptKind, is_urgent: bool) -> Result<(), Instant> {
+        let limiter = self.get_limiter(kind);
+        let delay = limiter.compute_delay(now, RETRY_RATE);
         if !delay.is_zero() {
             return Err(now + delay);
         }
-        self.retry_limiter.charge_cost(now, RETRY_RATE, if is_urgent { 1 } else { RETRY_COST });
+        limiter.charge_cost(now, RETRY_RATE, if is_urgent { 1 } else { kind.get_cost() });
         Ok(())
     }
 
-    fn record_return(&mut self, now: Instant) {
-        self.retry_limiter.refund_cost(now, RETRY_RATE, RETRIES_PER_SUCCESS * RETRY_COST);
+    fn record_return(&mut self, now: Instant, kind: AttemptKind) {
+        self.get_limiter(kind).refund_cost(now, RETRY_RATE, RETRIES_PER_SUCCESS * kind.get_cost());
+    }
+
+    fn get_limiter(&mut self, kind: AttemptKind) -> &mut RateLimiter {
+        &mut self.retry_limiters[usize::from(kind == AttemptKind::Absent)]
     }
 }
 
 /// Admits the dialing tasks in the order of their arrival.
 pub(crate) struct DialGate {
     budget: Mutex<DialBudget>,
-    /// Of the first attempts, and of those after a failure. Only the holder waits for the budget.
-    turns: [tokio::sync::Mutex<()>; 2],
+    /// By [`AttemptKind`]. Only the holder waits for the budget.
+    turns: [tokio::sync::Mutex<()>; 4],
     budget_changed: Notify,
     /// A handshake takes two round trips. A later one has lost a packet, or waited in a queue.
     timely_duration: Duration,
@@ -88,6 +112,7 @@ pub(crate) struct DialGate {
 /// One admitted attempt.
 pub(crate) struct DialPermit<'a> {
     gate: &'a DialGate,
+    kind: AttemptKind,
     /// `None` after a failure.
     slot: Option<(Instant, u64)>,
 }
@@ -102,17 +127,31 @@ impl DialGate {
         }
     }
 
-    /// Waits until an attempt may start. `is_urgent` matters only if it `is_retry`.
-    pub(super) async fn admit_attempt(&self, is_retry: bool, is_urgent: bool) -> DialPermit<'_> {
-        let _turn = self.turns[usize::from(is_retry)].lock().await;
+    /// Waits until an attempt may start. `is_urgent` applies to one after a failure, and `pause` to [`AttemptKind::First`].
+    pub(super) async fn admit_attempt(
+        &self,
+        kind: AttemptKind,
+        is_urgent: impl Fn() -> bool,
+        pause: impl Future<Output = ()>,
+    ) -> DialPermit<'_> {
+        let _turn = self.turns[kind as usize].lock().await;
+        // So an attempt for agreement waits behind at most one other.
+        let _agreement_turn = if kind == AttemptKind::First {
+            pause.await;
+            Some(self.turns[AttemptKind::Agreement as usize].lock().await)
+        } else {
+            None
+        };
         loop {
             let (changed, now) = (self.budget_changed.notified(), Instant::now());
-            let result = match is_retry {
-                true => self.budget.lock().take_retry(now, is_urgent).map(|()| None),
-                false => self.budget.lock().take_slot(now, now + self.timely_duration).map(Some),
+            let result = if matches!(kind, AttemptKind::Agreement | AttemptKind::First) {
+                self.budget.lock().take_slot(now, now + self.timely_duration).map(Some)
+            } else {
+                let is_urgent = is_urgent();
+                self.budget.lock().take_retry(now, kind, is_urgent).map(|()| None)
             };
             match result {
-                Ok(slot) => return DialPermit { gate: self, slot },
+                Ok(slot) => return DialPermit { gate: self, kind, slot },
                 Err(time) => tokio::select! {
                     () = sleep_until(time) => {}
                     () = changed => {}
@@ -123,7 +162,8 @@ impl DialGate {
 
     /// Returns whether an attempt may start beside one that is unanswered, which needs that no other peer waits.
     pub(super) fn admit_concurrent_attempt(&self) -> bool {
-        self.turns[1].try_lock().is_ok() && self.budget.lock().take_retry(Instant::now(), true).is_ok()
+        self.turns[AttemptKind::Retry as usize..].iter().all(|turn| turn.try_lock().is_ok())
+            && self.budget.lock().take_retry(Instant::now(), AttemptKind::Retry, true).is_ok()
     }
 }
 
@@ -133,7 +173,7 @@ impl DialPermit<'_> {
         let (mut budget, now) = (self.gate.budget.lock(), Instant::now());
         match self.slot {
             Some((deadline, _)) => budget.record_handshake(now < deadline),
-            None => budget.record_return(now),
+            None => budget.record_return(now, self.kind),
         }
     }
 }
@@ -158,13 +198,16 @@ mod tests {
 
     /// Returns when each of 999 attempts starts, in ascending order. `find_duration` has that of each handshake by its
     /// position in that order, or `None` if the peer never answers.
-    async fn list_start_times(is_retry: bool, find_duration: fn(usize) -> Option<Duration>) -> Vec<Duration> {
+    async fn list_start_times(
+        kind: AttemptKind,
+        find_duration: fn(usize) -> Option<Duration>,
+    ) -> Vec<Duration> {
         let (gate, origin) = (Arc::new(DialGate::new(Duration::from_millis(250))), Instant::now());
         let start_times = Arc::new(Mutex::new(Vec::new()));
         let attempts = JoinSet::from_iter((0..999).map(|_| {
             let (gate, start_times) = (gate.clone(), start_times.clone());
             async move {
-                let permit = gate.admit_attempt(is_retry, false).await;
+                let permit = gate.admit_attempt(kind, || false, async {}).await;
                 start_times.lock().push(origin.elapsed());
                 let duration = find_duration(start_times.lock().len() - 1);
                 sleep(duration.unwrap_or(Duration::from_secs(4))).await;
@@ -181,17 +224,39 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn first_attempts_ramp_up_past_dead_peers_and_slow_down_if_handshakes_are_late() {
-        let timely = list_start_times(false, |_| TIMELY).await;
+        let timely = list_start_times(AttemptKind::First, |_| TIMELY).await;
         assert_eq!(timely.partition_point(Duration::is_zero), 32);
-        let third_dead = list_start_times(false, |index| TIMELY.filter(|_| index % 3 > 0)).await;
-        let late = list_start_times(false, |_| Some(Duration::from_millis(1200))).await;
+        let third_dead = list_start_times(AttemptKind::First, |index| TIMELY.filter(|_| index % 3 > 0)).await;
+        let late = list_start_times(AttemptKind::First, |_| Some(Duration::from_millis(1200))).await;
         assert_eq!([&timely, &third_dead].map(|times| times[998].as_secs()), [2, 5]);
         assert!(late[998] - late[898] > Duration::from_secs(8), "{:?}", &late[898..]);
     }
 
     #[tokio::test(start_paused = true)]
+    async fn absent_peers_get_one_attempt_per_second_until_they_return() {
+        let times = list_start_times(AttemptKind::Absent, |index| TIMELY.filter(|_| index >= 104)).await;
+        assert_eq!(times[104].as_secs(), 100);
+        assert!(times[237] - times[104] < Duration::from_secs(4), "{:?}", times[237]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn attempt_for_agreement_waits_behind_one_other() {
+        let (gate, origin) = (Arc::new(DialGate::new(Duration::from_millis(250))), Instant::now());
+        let _attempts = JoinSet::from_iter((0..999).map(|_| {
+            let gate = gate.clone();
+            async move {
+                let _permit = gate.admit_attempt(AttemptKind::First, || false, async {}).await;
+                sleep(Duration::from_millis(220)).await;
+            }
+        }));
+        sleep(Duration::from_millis(1)).await;
+        gate.admit_attempt(AttemptKind::Agreement, || false, async {}).await;
+        assert_eq!(origin.elapsed(), Duration::from_millis(220));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn dead_peers_get_four_attempts_per_second_until_they_return() {
-        let times = list_start_times(true, |index| TIMELY.filter(|_| index >= 416)).await;
+        let times = list_start_times(AttemptKind::Retry, |index| TIMELY.filter(|_| index >= 416)).await;
         assert_eq!(times[416].as_secs(), 100);
         assert!(times[998] - times[416] < Duration::from_secs(4), "{:?}", times[998]);
     }

@@ -1,6 +1,7 @@
 //! Opens outgoing connections.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::address::Address;
+use super::dial_gate::{AttemptKind, DialPermit};
 use super::lane::LaneContext;
 use super::router::Router;
 use super::socket::{configure_socket, read_send_state};
@@ -20,6 +22,8 @@ use crate::peers::{DialPlan, Direction};
 use crate::session::handshake::{Purpose, Session};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// After this many failures in a row, an attempt is [`AttemptKind::Absent`].
+const ABSENCE_FAILURE_COUNT: u32 = 2;
 /// An attempt without demand waits for a random time in this range per disconnected peer: 4 to 14 s when 400
 /// validators start together, so that their recovery precedes it, and almost none after one failure. Both sides of a
 /// pair do so, and the later one stops.
@@ -54,8 +58,7 @@ impl Dialer {
     /// connection to `address`.
     async fn dial_address(&self, address: &Arc<Address>) -> Option<Result<Session, TransportError>> {
         let context = &self.router.context;
-        let admitted_count = self.router.access_table(|table| table.count_admitted());
-        let disconnected_count = admitted_count.saturating_sub(context.connected_peers.count_peers());
+        let (_, disconnected_count) = self.router.count_peers();
         let stagger =
             Duration::from_micros(fastrand::u64(STAGGER_PER_PEER_US)) * disconnected_count.max(1) as u32;
         let mut stall_changes = context.is_stalled.subscribe();
@@ -76,16 +79,11 @@ impl Dialer {
                 _ = stall_changes.changed() => {}
             }
         }
-        // A recovering validator has no open height, so only its connections show that it lacks a quorum.
-        let lacks_quorum = context.limits.is_full_mesh && 3 * disconnected_count > admitted_count;
-        let is_urgent = lacks_quorum || *stall_changes.borrow();
-        if is_urgent {
+        context.own_address.wait_until_checked().await;
+        let permit = Box::pin(self.wait_for_admission(address)).await?;
+        if self.is_urgent() {
             address.reset_lookup_interval();
         }
-        context.own_address.wait_until_checked().await;
-        let is_retry = self.poll_plan(address)?.backoff.has_recent_failure(Instant::now());
-        let permit =
-            self.run_while_needed(address, context.dial_gate.admit_attempt(is_retry, is_urgent)).await?;
         let stream = match Box::pin(self.connect_socket(address)).await? {
             Ok(stream) => stream,
             Err(error) => return Some(Err(error.into())),
@@ -93,12 +91,46 @@ impl Dialer {
         if let Ok(state) = read_send_state(&stream) {
             self.router.record_round_trip(self.id, state.round_trip);
         }
-        let handshake = run_handshake(context, address, stream, Purpose::Lane(context.lane), Some(self.id));
+        let (purpose, is_for_agreement) =
+            (Purpose::Lane(context.lane), self.poll_plan(address)?.is_for_agreement);
+        let handshake = run_handshake(context, address, stream, purpose, Some(self.id), is_for_agreement);
         let result = self.run_while_needed(address, handshake).await?;
         if result.is_ok() {
             permit.record_success();
         }
         Some(result)
+    }
+
+    /// Returns whether finality may wait for any connection.
+    fn is_urgent(&self) -> bool {
+        self.router.lacks_quorum() || *self.router.context.is_stalled.borrow()
+    }
+
+    /// Returns `None` if dialing `address` must stop.
+    fn classify_attempt(&self, address: &Arc<Address>) -> Option<AttemptKind> {
+        let DialPlan { is_for_agreement, backoff, .. } = self.poll_plan(address)?;
+        Some(match backoff.count_recent_failures(Instant::now()) {
+            0 if is_for_agreement => AttemptKind::Agreement,
+            0 => AttemptKind::First,
+            ABSENCE_FAILURE_COUNT.. if self.router.context.limits.is_full_mesh => AttemptKind::Absent,
+            _ => AttemptKind::Retry,
+        })
+    }
+
+    /// Waits in the gate's queue for this attempt's kind, and moves to another if a message changes that.
+    async fn wait_for_admission(&self, address: &Arc<Address>) -> Option<DialPermit<'_>> {
+        loop {
+            let (kind, gate) = (self.classify_attempt(address)?, &self.router.context.dial_gate);
+            let mut admission =
+                pin!(gate.admit_attempt(kind, || self.is_urgent(), self.router.pace_handshake()));
+            while self.classify_attempt(address)? == kind {
+                tokio::select! {
+                    biased;
+                    () = self.plan_changed.notified() => {}
+                    permit = &mut admission => return Some(permit),
+                }
+            }
+        }
     }
 
     /// Returns the output of `future`, or `None` once dialing `address` must stop.
@@ -132,7 +164,7 @@ impl Dialer {
         let mut next_attempt = Instant::now();
         let context = &self.router.context;
         loop {
-            let DialPlan { has_demand, address, backoff } = self.poll_plan(address)?;
+            let DialPlan { has_demand, address, backoff, .. } = self.poll_plan(address)?;
             let attempt_limit =
                 if has_demand && backoff.has_network_failure() { MAX_CONCURRENT_ATTEMPTS } else { 1 };
             if attempts.len() < attempt_limit && next_attempt <= Instant::now() {
@@ -173,6 +205,7 @@ pub(crate) async fn open_session(
         timeout(context.compute_limits().connect_timeout, attempt).await.map_err(io::Error::from)??,
         purpose,
         expected_peer_id,
+        false,
     )
     .await
 }
@@ -185,6 +218,7 @@ pub(crate) async fn run_handshake(
     stream: TcpStream,
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
+    is_for_agreement: bool,
 ) -> Result<Session, TransportError> {
     let (limits, network) = (context.compute_limits(), &context.network);
     configure_socket(&stream, &limits)?;
@@ -195,7 +229,8 @@ pub(crate) async fn run_handshake(
     let duration = replaceable_ip.map_or(HANDSHAKE_TIMEOUT, |_| {
         HANDSHAKE_TIMEOUT.min(limits.connect_timeout / 2 * (1 << address.get_timeout_count().min(6)))
     });
-    let handshake = context.credentials.initiate_handshake(stream, purpose, expected_peer_id);
+    let handshake =
+        context.credentials.initiate_handshake(stream, purpose, expected_peer_id, is_for_agreement);
     let result = timeout(duration, handshake).await;
     if let (Some(ip), Ok(Ok(_)) | Err(_)) = (replaceable_ip, &result) {
         address.record_handshake(ip, result.is_ok());

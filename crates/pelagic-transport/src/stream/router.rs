@@ -128,6 +128,26 @@ impl Router {
         plan
     }
 
+    /// Returns the numbers of admitted peers, and of those without a connection or session.
+    pub(super) fn count_peers(&self) -> (usize, usize) {
+        let admitted_count = self.state.lock().table.count_admitted();
+        (admitted_count, admitted_count.saturating_sub(self.context.connected_peers.count_peers()))
+    }
+
+    /// Returns whether over a third of the peers have no session. A recovering validator has no open height, so only that
+    /// shows that it cannot certify.
+    pub(super) fn lacks_quorum(&self) -> bool {
+        let (admitted_count, disconnected_count) = self.count_peers();
+        self.context.limits.is_full_mesh && 3 * disconnected_count > admitted_count
+    }
+
+    /// Delays a handshake that no agreement message awaits, if there is a certification to protect (T20).
+    pub(super) async fn pace_handshake(&self) {
+        if self.context.limits.is_full_mesh && !self.lacks_quorum() {
+            self.context.handshake_pacer.wait_for_turn(self.count_peers().0 / 2).await;
+        }
+    }
+
     /// Replaces the admitted peers.
     pub(crate) fn set_peers(self: &Arc<Self>, peers: &[(PeerId, String)]) {
         self.context.admitted_count.store(peers.len() as u32, Ordering::Relaxed);
@@ -248,8 +268,9 @@ impl Router {
         seed_address: Option<&str>,
     ) -> Result<(), TransportError> {
         self.check_announcement(&mut session, direction)?;
+        let is_at_listed_address = direction == Direction::Outbound && seed_address.is_none();
         let Session { stream, id: session_id, cipher, peer_id, unsent_bytes, announcement } =
-            admit_session(self.certification.as_ref().unwrap_or(self), session).await?;
+            admit_session(self.certification.as_ref().unwrap_or(self), session, is_at_listed_address).await?;
         relax_keepalive(&stream, &self.context.compute_limits())?;
         let _context = self.context.runtime.enter();
         let stream = TcpStream::from_std(stream)?;

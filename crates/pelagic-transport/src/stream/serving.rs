@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Reader};
@@ -60,9 +60,18 @@ pub(super) async fn serve_connection(
     let is_resumed = predecessor.is_some_and(|process| process.instance_id == connection.process.instance_id);
     // A sentry acknowledges data that it may never forward.
     let may_be_silent = context.lane == Lane::Background || context.network.tunnel.is_some();
+    // The records that came with the handshake's last message are then read at once, and answered in the first write.
+    if connection.direction == Direction::Inbound {
+        yield_now().await;
+    }
+    let write_messages = async {
+        // The protocol first reacts to the connection. Its messages share a packet with the queued ones, and T6 drops the copies.
+        yield_now().await;
+        resume_writes(router, peer, connection).await
+    };
     let result = tokio::select! {
         biased;
-        result = resume_writes(router, peer, connection) => result.map_err(TransportError::from),
+        result = write_messages => result.map_err(TransportError::from),
         result = share_session => result,
         result = read_messages(router, peer, connection, &mut reader, is_resumed) => result,
         result = watchdogs.abort_on_stall() => result,

@@ -178,6 +178,20 @@ fn restarted_peer_replaces_its_suspended_session() {
 }
 
 #[test]
+fn dial_that_finds_a_restarted_peer_at_its_address_needs_one_handshake() {
+    let mut pair = Pair::suspend();
+    let address = pair.nodes.pop().unwrap().0.address;
+    pair.nodes.push(start_node(2, address));
+    let ((node, runtime), peer) = (&pair.nodes[0], pair.nodes[1].0.id);
+    runtime.block_on(async { node.transport.certification.send_messages(vec![(vec![peer], [9].into())]) });
+    let entry = (node.id, "127.0.0.1:0".into());
+    pair.nodes[1].0.transport.set_peers(vec![entry]);
+    ANNOUNCEMENT_COUNT.set(0);
+    pair.run_until(|pair| pair.events[1] == [None, Some(vec![9])]);
+    assert_eq!(ANNOUNCEMENT_COUNT.get(), 2);
+}
+
+#[test]
 fn second_process_is_refused_while_the_first_has_no_stream() {
     for lane in [Lane::Certification, Lane::Background] {
         let mut pair = Pair::suspend();
