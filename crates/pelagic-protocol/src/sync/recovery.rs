@@ -199,7 +199,7 @@ mod tests {
             let Some(Effect::Send { recipients, .. }) = context.poll_effect() else { return 0 };
             recipients.len()
         });
-        assert_eq!((counts, recovery.is_connecting()), ([18, 0, 48, 0], true));
+        assert_eq!((counts, recovery.is_connecting()), ([18, 0, 45, 0], true));
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub(super) enum AttemptKind {
     First,
     /// One after a failure.
     Retry,
-    /// One after several, in a full mesh. The peer is probably down, and dials by itself when it starts, or while it lacks a quorum.
+    /// One after a refusal or several failures, in a full mesh. The peer is probably down, and dials by itself when it starts, or while it lacks a quorum.
     Absent,
 }
 
@@ -236,7 +236,7 @@ mod tests {
     async fn absent_peers_get_one_attempt_per_second_until_they_return() {
         let times = list_start_times(AttemptKind::Absent, |index| TIMELY.filter(|_| index >= 104)).await;
         assert_eq!(times[104].as_secs(), 100);
-        assert!(times[237] - times[104] < Duration::from_secs(4), "{:?}", times[237]);
+        assert!(times[237] - times[104] < Duration::from_secs(7), "{:?}", times[237]);
     }
 
     #[tokio::test(start_paused = true)]

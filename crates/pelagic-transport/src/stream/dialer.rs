@@ -22,7 +22,7 @@ use crate::peers::{DialPlan, Direction};
 use crate::session::handshake::{Purpose, Session};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
-/// After this many failures in a row, an attempt is [`AttemptKind::Absent`].
+/// After a refusal or this many failures in a row, an attempt is [`AttemptKind::Absent`].
 const ABSENCE_FAILURE_COUNT: u32 = 2;
 /// An attempt without demand waits for a random time in this range per disconnected peer: 4 to 14 s when 400
 /// validators start together, so that their recovery precedes it, and almost none after one failure. Both sides of a
@@ -112,7 +112,12 @@ impl Dialer {
         Some(match backoff.count_recent_failures(Instant::now()) {
             0 if is_for_agreement => AttemptKind::Agreement,
             0 => AttemptKind::First,
-            ABSENCE_FAILURE_COUNT.. if self.router.context.limits.is_full_mesh => AttemptKind::Absent,
+            failure_count
+                if self.router.context.limits.is_full_mesh
+                    && (backoff.is_refused() || failure_count >= ABSENCE_FAILURE_COUNT) =>
+            {
+                AttemptKind::Absent
+            }
             _ => AttemptKind::Retry,
         })
     }
