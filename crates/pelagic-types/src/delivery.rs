@@ -66,8 +66,10 @@ pub struct NetworkConditions {
     pub is_congested: bool,
     /// Whether a queue delays the quorum, perhaps on another host (C10).
     pub is_overloaded: bool,
-    /// Whether a retry has not helped, perhaps because datagrams are being dropped. Each message then starts a fallback.
+    /// Whether finality waits, perhaps for a peer that is not connected.
     pub is_stalled: bool,
+    /// Whether retries have brought no answer, perhaps because datagrams are dropped. Each message then starts a fallback.
+    pub is_unanswered: bool,
     /// Whether a datagram was lost recently. Only the driver knows.
     pub has_loss: bool,
     /// The bytes per second that each Background stream may write, if that is limited (B6).

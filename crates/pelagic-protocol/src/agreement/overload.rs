@@ -36,6 +36,12 @@ pub(crate) fn is_overloaded(context: &Context) -> bool {
     context.compute_shared_delay() > max_round_trip / 5 || compute_quorum_delay(context) > max_round_trip / 2
 }
 
+/// Returns whether a late outcome is more probably in a queue than at a failed collector. The probes miss a slow signer,
+/// whose thread answers them between its signatures, but the lag that it causes is visible to all.
+pub(crate) fn is_backlogged(context: &Context) -> bool {
+    context.is_lagging() || is_overloaded(context)
+}
+
 /// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
 /// delay were part of `max_round_trip`.
 pub(crate) fn poll_scaled_delay(

@@ -86,6 +86,8 @@ pub(crate) struct CongestionSignal {
     committee: Option<Arc<Committee>>,
     /// How many peers the driver probes in turn, whether they answer or not.
     admitted_count: usize,
+    /// The peers that answer probes, but report that they lack a share or blocks, in ascending order.
+    non_signers: Vec<PeerId>,
 }
 
 impl CongestionSignal {
@@ -116,6 +118,11 @@ impl CongestionSignal {
     pub fn retain_peers(&mut self, peers: &[PeerId]) {
         self.paths.retain(|peer, _| peers.binary_search(peer).is_ok());
         self.admitted_count = peers.len();
+    }
+
+    /// Omits the ascending `peers` from [`Self::compute_quorum_delay`].
+    pub fn set_non_signers(&mut self, peers: Vec<PeerId>) {
+        self.non_signers = peers;
     }
 
     pub fn is_member(&self, peer: &PeerId) -> bool {
@@ -180,7 +187,7 @@ impl CongestionSignal {
             .min(self.compute_queueing_delay(now))
     }
 
-    /// Returns the highest queueing delay among the `peer_count` peers with the lowest, or the median if fewer answer.
+    /// Returns the highest queueing delay among the `peer_count` signers with the lowest, or the median if fewer answer.
     /// So it shows one slow host that a quorum needs, and no peer that it does not need can raise it. The part of a
     /// path's base above `max_base` counts as queueing delay too.
     pub fn compute_quorum_delay(&self, now: Duration, peer_count: usize, max_base: Duration) -> Duration {
@@ -188,8 +195,12 @@ impl CongestionSignal {
         let recent_since =
             self.iterate_recent_samples(now).map(|sample| sample.sampled_at).min().unwrap_or(now);
         let lifetime = SAMPLE_LIFETIME + PROBE_INTERVAL * self.admitted_count.max(self.paths.len()) as u32;
-        let paths = self.iterate_member_paths().filter(|path| now < path.sampled_at + lifetime);
-        let mut delays = Vec::from_iter(paths.map(|path| {
+        let paths = self.paths.iter().filter(|(peer, path)| {
+            path.is_member
+                && now < path.sampled_at + lifetime
+                && self.non_signers.binary_search(peer).is_err()
+        });
+        let mut delays = Vec::from_iter(paths.map(|(_, path)| {
             // The queue of an older sample may have drained since.
             let limit = if path.sampled_at >= recent_since { Duration::MAX } else { median };
             path.get_queueing_delay().min(limit) + path.base.get_minimum().saturating_sub(max_base)
@@ -257,6 +268,16 @@ mod tests {
         assert_eq!(measure_delay(2, &[380; 21]), 300);
         assert_eq!(measure_delay(8, &[]), 0, "the samples are old");
         assert_eq!(measure_delay(20, &[&[380][..], &[80; 39]].concat()), 300, "a third is absent");
+    }
+
+    #[test]
+    fn peers_that_cannot_sign_hide_no_slow_signer() {
+        let (mut signal, now) = (CongestionSignal::default(), Duration::from_secs(1));
+        record_batch(&mut signal, 0, &[80; 6]);
+        record_batch(&mut signal, 1000, &[80, 80, 80, 80, 80, 380]);
+        assert_eq!(signal.compute_quorum_delay(now, 4, Duration::MAX), Duration::ZERO);
+        signal.set_non_signers(vec![PeerId([0; 32]), PeerId([1; 32])]);
+        assert_eq!(signal.compute_quorum_delay(now, 4, Duration::MAX), Duration::from_millis(300));
     }
 
     #[test]

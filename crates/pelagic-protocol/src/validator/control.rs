@@ -7,7 +7,7 @@ use super::Validator;
 use super::membership::MembershipView;
 use super::pace::{describe_progress, update_pace};
 use super::readiness::ReadinessView;
-use super::sharings::{enable_refreshed_sharing, select_exclusive_sharing};
+use super::sharings::{enable_refreshed_sharing, list_non_signers, select_exclusive_sharing};
 use crate::replica::{ControlState, SigningPreferences};
 use crate::sync::AwaitedAnswers;
 use crate::timer::Timer;
@@ -84,6 +84,8 @@ impl Validator {
     fn update_signing_preferences(&mut self) {
         let Self { context, replica, peers, .. } = self;
         enable_refreshed_sharing(context, replica, peers);
+        let non_signers = list_non_signers(context, replica, peers);
+        context.get_environment_mut().set_non_signers(non_signers);
         let preferences = SigningPreferences {
             exclusive_sharing: select_exclusive_sharing(context, replica, peers),
             is_carry_over_deferred: self.deferral.poll_deferral(context, replica, peers),

@@ -248,7 +248,8 @@ fn stall_opens_few_idle_streams_and_only_for_agreement() {
     let outcome = Delivery { uses_datagram: true, ..Delivery::classify_message(&[]) };
     for (is_congested, expected_count) in [(true, 17), (false, 33)] {
         let mut star = Star::connect();
-        let conditions = NetworkConditions { is_congested, is_stalled: true, ..Default::default() };
+        let conditions =
+            NetworkConditions { is_congested, is_stalled: true, is_unanswered: true, ..Default::default() };
         star.endpoint.set_conditions(conditions);
         star.broadcast_message(0);
         star.advance_step();

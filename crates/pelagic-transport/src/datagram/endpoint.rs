@@ -368,7 +368,7 @@ impl Endpoint {
         // A distant collector sends this member no outcome, so its silence alone opens no stream.
         let is_unanswered =
             link.path.is_reply_overdue(now) && (!is_idle || !self.answers.has_recent_answer(now));
-        let may_lose_datagrams = self.conditions.is_stalled
+        let may_lose_datagrams = self.conditions.is_unanswered
             || now < self.overloaded_until
             || self.answers.has_outage(now)
             || link.path.has_failed()

@@ -241,7 +241,11 @@ fn first_retry_starts_a_fallback_only_if_no_outcome_followed_the_signature() {
 #[test]
 fn stalled_sender_moves_both_directions_to_the_stream_for_a_while() {
     let mut pair = Pair::connect();
-    pair.endpoints[0].set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
+    pair.endpoints[0].set_conditions(NetworkConditions {
+        is_stalled: true,
+        is_unanswered: true,
+        ..Default::default()
+    });
     assert_eq!(pair.send_message(0, RETRY), (0, 1));
     pair.endpoints[0].set_conditions(NetworkConditions::default());
     assert_eq!([pair.send_message(1, OUTCOME), pair.send_message(0, SIGNATURE)], [(0, 1), (1, 1)]);

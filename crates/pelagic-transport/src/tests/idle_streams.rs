@@ -109,7 +109,11 @@ fn peers_stay_connected_without_streams_and_reopen_one_without_a_report() {
     assert_eq!([0, 1].map(|index| pair.count_streams(index)), [0, 0]);
 
     pair.events = Default::default();
-    pair.nodes[1].0.transport.set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
+    pair.nodes[1].0.transport.set_conditions(NetworkConditions {
+        is_stalled: true,
+        is_unanswered: true,
+        ..Default::default()
+    });
     let announcement =
         Message::Announcement(message::Announcement { step: Step::Vote, lease_ms: 0, lead: None });
     pair.send_payload(1, 0, Lane::Certification, &announcement.encode());

@@ -259,7 +259,8 @@ impl PacketNetwork {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
                 let sent_at = self.connect_stream(cluster, id).signature_sent_at;
                 let is_overdue = sent_at.is_some_and(|sent_at| cluster.now >= sent_at + REPLY_TIMEOUT);
-                if delivery.is_some_and(|delivery| conditions.is_stalled || (delivery.is_retry && is_overdue))
+                if delivery
+                    .is_some_and(|delivery| conditions.is_unanswered || (delivery.is_retry && is_overdue))
                 {
                     for end in [id, id.get_other_end()] {
                         self.connect_stream(cluster, end).fallback_until = cluster.now + FALLBACK_DURATION;

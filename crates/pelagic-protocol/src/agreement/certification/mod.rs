@@ -35,7 +35,7 @@ use vote_queue::VoteQueue;
 
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Instance, Proposal, StableProposer, ViewId};
-use crate::agreement::overload::{has_long_queue, is_overloaded};
+use crate::agreement::overload::{has_long_queue, is_backlogged, is_overloaded};
 use crate::ceremony::reconfiguration::list_entry_candidates;
 use crate::context::Context;
 use crate::io::Event;
@@ -241,6 +241,13 @@ impl Certifier {
     /// Returns whether an open position has needed more than one retry.
     pub fn is_stalled(&self) -> bool {
         self.positions.values().any(PositionState::is_stalled)
+    }
+
+    /// Returns whether the retries of the lowest height have brought neither an outcome nor a notice.
+    pub fn is_unanswered(&self, context: &Context) -> bool {
+        let position = Position::Height(self.final_height + 1);
+        self.positions.get(&position).is_some_and(PositionState::is_stalled)
+            && !self.collector.is_source_waiting(context, position)
     }
 
     /// Sends `peer` again what its previous connection may have lost. A queue may have closed that, and a whole backlog
@@ -460,7 +467,7 @@ impl Certifier {
                 let is_retry = has_expired || is_joint_retry && depth <= 1 + JOINING_HEIGHT_COUNT;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
                 is_joint_retry |= has_expired
-                    && !is_overloaded(context)
+                    && !is_backlogged(context)
                     && !collector.is_source_waiting(context, id.get_position());
             }
             parent = certified.or_else(|| find_followed_value(replica, &id, extended_candidate));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::agreement::overload::{is_backlogged, poll_scaled_delay};
 use crate::context::Context;
 use crate::timer::Timer;
 
@@ -38,7 +38,7 @@ impl Pacemaker {
             return false;
         }
         // The votes do not wait for the parent, unless both wait in one queue.
-        let has_waited_for_parent = step_count > 0 || is_overloaded(context);
+        let has_waited_for_parent = step_count > 0 || is_backlogged(context);
         let parent_delay =
             if has_waited_for_parent { context.config.min_retry_interval } else { Duration::ZERO };
         if !poll_scaled_delay(context, Timer::Agreement, finalized_at, parent_delay) {

@@ -18,7 +18,7 @@ use super::pacemaker::Pacemaker;
 use super::variants::Variants;
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Consensus, Instance, StableProposer};
-use crate::agreement::overload::{has_long_queue, is_overloaded};
+use crate::agreement::overload::{has_long_queue, is_backlogged};
 use crate::context::Context;
 use crate::io::Event;
 use crate::replica::{Replica, VerifiedOutcome};
@@ -214,7 +214,7 @@ impl PositionState {
         if !self.timeout_values.is_empty() && instance.candidates.len() != 1 {
             collector.record_fork(context, position);
         } else if replica.get_signer().get_state(&instance.id).rules.get_view() > View(0)
-            && !is_overloaded(context)
+            && !is_backlogged(context)
         {
             // Others have seen a fork, and no outcome of a later view has a timeout.
             collector.widen_position(position);
@@ -343,7 +343,7 @@ impl PositionState {
         context.report_event(Event::Retried { attempt });
         if self.pacemaker.is_stalled() {
             collector.clear_quarantine();
-        } else if is_overloaded(context) {
+        } else if is_backlogged(context) {
             // The others' tickets suffice if this member errs, so finality need not lag.
             return Vec::new();
         }

@@ -7,7 +7,7 @@ use pelagic_types::statement::{Claim, Ticket};
 
 use super::budget::RETRY_LIMIT;
 use super::{Collection, Collector};
-use crate::agreement::overload::is_overloaded;
+use crate::agreement::overload::is_backlogged;
 use crate::context::Context;
 use crate::timer::Timer;
 
@@ -69,7 +69,7 @@ impl Collector {
         self.widen_position(position);
         self.start_election(context, position);
         let Some(collection) = self.collections.get_mut(&position) else { return false };
-        let is_urgent = matches!(position, Position::Height(_)) && !is_overloaded(context);
+        let is_urgent = matches!(position, Position::Height(_)) && !is_backlogged(context);
         context.trigger_timer(Timer::Collection);
         let was_target = collection.is_target(&self.standing, Step::Vote);
         if attempt >= if is_urgent { RESERVE_ATTEMPT } else { LATE_RESERVE_ATTEMPT } {
