@@ -1,0 +1,8 @@
+# Where the time goes in 0.5
+
+## Questions that need several machines
+
+Each was written before its cluster started.
+
+1. **Where does the main job spend its time on 68e770c7, on 24 unselected hosts of 4 cores, and what does the slowest host compute?** One machine cannot run a handoff of 400 with a third absent.
+   Traced runs of `regions/ordinary-network` and `regions/all-present`, and the first without a trace.
