@@ -1,4 +1,4 @@
-//! What the first host decides for all: the start of the chain, and the targets of faults with a `count`.
+//! What the first host decides for all: the start of the chain, the targets of faults with a `count`, and the start of those with `at_phase`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -47,7 +47,7 @@ pub async fn serve_queries(context: Arc<Context>, resolver: Arc<TargetResolver>)
             let answer = match read_json(&mut stream).await? {
                 Query::ChainStart => serde_json::to_vec(&context.chain_start_ms.get())?,
                 Query::Targets { fault, occurrence } => {
-                    serde_json::to_vec(&resolver.select_once(fault, occurrence).await?)?
+                    serde_json::to_vec(&resolver.answer_query(fault, occurrence).await?)?
                 }
             };
             anyhow::Ok(stream.write_all(&answer).await?)

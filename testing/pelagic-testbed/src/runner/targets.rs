@@ -1,7 +1,8 @@
 //! Targets that depend on the regions, the collector schedule or the members' load.
 //!
 //! Hosts see different leaders and loads, and the union of their selections could exceed `f`. So the first
-//! host selects the targets of each occurrence once, and the other hosts ask it for the result.
+//! host selects the targets of each occurrence once, and the other hosts ask it for the result. It also decides a
+//! fault with `at_phase`, since only some hosts may reach that phase.
 
 use std::{
     cmp::Reverse,
@@ -14,10 +15,13 @@ use anyhow::{Context as _, Result, ensure};
 use itertools::Itertools;
 use pelagic_devnet::deployment::Deployment;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::OnceCell, time::sleep};
+use tokio::{
+    sync::{OnceCell, watch},
+    time::{sleep, timeout},
+};
 
 use super::{
-    context::{Context, RETRY_INTERVAL},
+    context::{Context, REQUEST_TIMEOUT, RETRY_INTERVAL},
     coordination::{Query, ask_first_host},
     metrics::fetch_metrics,
 };
@@ -92,12 +96,19 @@ pub struct TargetResolver {
     deployment: Arc<Deployment>,
     /// By fault number and occurrence.
     selections: Mutex<BTreeMap<(usize, usize), SelectionCell>>,
+    /// The occurrences of faults with `at_phase` that have started on the first host.
+    started_occurrences: watch::Sender<BTreeMap<(usize, usize), Selection>>,
 }
 
 impl TargetResolver {
     /// Creates a resolver that has selected nothing yet.
     pub fn new(context: Arc<Context>, deployment: Arc<Deployment>) -> Arc<Self> {
-        Arc::new(Self { context, deployment, selections: Mutex::default() })
+        Arc::new(Self {
+            context,
+            deployment,
+            selections: Mutex::default(),
+            started_occurrences: Default::default(),
+        })
     }
 
     /// Returns the targets of `occurrence` of the scenario's fault number `fault`. It retries every error.
@@ -115,8 +126,25 @@ impl TargetResolver {
         }
     }
 
+    /// Lets the other hosts start `occurrence` of the fault number `fault`.
+    pub fn record_start(&self, fault: usize, occurrence: usize, selection: &Selection) {
+        self.started_occurrences
+            .send_modify(|started| drop(started.insert((fault, occurrence), selection.clone())));
+    }
+
+    /// Answers another host. With `at_phase`, it fails unless the occurrence starts before that host's timeout.
+    pub async fn answer_query(&self, fault: usize, occurrence: usize) -> Result<Selection> {
+        if self.context.scenario.faults.get(fault).is_none_or(|fault| fault.at_phase.is_none()) {
+            return self.select_once(fault, occurrence).await;
+        }
+        let (mut receiver, key) = (self.started_occurrences.subscribe(), (fault, occurrence));
+        let started =
+            timeout(REQUEST_TIMEOUT / 2, receiver.wait_for(|started| started.contains_key(&key))).await??;
+        Ok(started[&key].clone())
+    }
+
     /// Returns the first host's targets of `occurrence` of the fault number `fault`.
-    pub async fn select_once(&self, fault: usize, occurrence: usize) -> Result<Selection> {
+    async fn select_once(&self, fault: usize, occurrence: usize) -> Result<Selection> {
         let cell = Arc::clone(
             self.selections.lock().expect("no holder panics").entry((fault, occurrence)).or_default(),
         );

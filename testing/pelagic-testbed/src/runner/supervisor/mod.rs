@@ -205,7 +205,7 @@ impl Supervisor {
         Ok(())
     }
 
-    fn poll_fault(&mut self, number: usize) -> Result<()> {
+    pub(super) fn poll_fault(&mut self, number: usize) -> Result<()> {
         let context = Arc::clone(&self.context);
         let fault = &context.scenario.faults[number];
         let action = fault.action;
