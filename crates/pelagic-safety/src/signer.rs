@@ -3,7 +3,7 @@
 mod freshness;
 mod manifests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -123,8 +123,8 @@ pub struct Signer {
     certificates: DurableCertificates,
     reservations: Reservations,
     acknowledged: BTreeMap<(CeremonyId, u16), EncryptedSubShare>,
-    /// The entries that this process has endorsed at the last position at which it has endorsed one.
-    endorsed: BTreeSet<(LogPosition, Hash)>,
+    /// The entries that this process has endorsed at the last position at which it has endorsed one, with the signatures.
+    endorsed: BTreeMap<(LogPosition, Hash), Bytes<96>>,
     /// The highest position for which this validator is known to have registered a key that it lacks.
     lost_registration: Option<LogPosition>,
     /// What the inventory claims (S15).
@@ -160,7 +160,7 @@ impl Signer {
             instances: BTreeMap::new(),
             checkpoint: Checkpoint::default(),
             acknowledged: BTreeMap::new(),
-            endorsed: BTreeSet::new(),
+            endorsed: BTreeMap::new(),
             lost_registration: None,
             is_ready: false,
             feed: FeedState::default(),
@@ -735,14 +735,14 @@ impl Signer {
         Exemption(self.identity.derive_public_keys())
     }
 
-    /// Endorses `checked` for `proposer`, if it may come next in the log. The signature follows the checkpoint of that
+    /// Endorses `checked` for `proposers`, if it may come next in the log. The signature follows the checkpoint of that
     /// position, so no restart can take the stored bundles for those of an earlier ceremony. Returns whether it may.
     pub fn request_endorsement(
         &mut self,
         hasher: &mut Hasher,
         epochs: &Epochs,
         checked: &CheckedEntry,
-        proposer: PeerId,
+        proposers: Vec<PeerId>,
     ) -> bool {
         let (position, entry) = (epochs.get_head(), checked.get_hash());
         let is_allowed = self.can_sign() && position == self.checkpoint.head && checked.extends_head(epochs);
@@ -753,12 +753,13 @@ impl Signer {
                 let record = self.open_instance(instance).build_record(instance);
                 self.wal.append_record(&record);
             }
-            self.endorsed.retain(|(other, _)| *other == position);
-            self.endorsed.insert((position, entry));
-            let message = hasher.hash_statement(&Statement::Endorsement { position, entry });
-            let signature = Bytes(sign_message(&self.identity.vote_key, &message).to_uncompressed());
+            self.endorsed.retain(|(other, _), _| *other == position);
+            let signature = *self.endorsed.entry((position, entry)).or_insert_with(|| {
+                let message = hasher.hash_statement(&Statement::Endorsement { position, entry });
+                Bytes(sign_message(&self.identity.vote_key, &message).to_uncompressed())
+            });
             self.wal.withhold_message(
-                vec![proposer],
+                proposers,
                 CeremonyMessage::Endorsement { position, entry, signature }.into(),
             );
         }
@@ -767,7 +768,7 @@ impl Signer {
 
     /// Returns the entries at `position` that this process has endorsed, or that this validator has voted for.
     pub fn list_signed_entries(&self, position: LogPosition) -> Vec<Hash> {
-        let endorsed = self.endorsed.iter().filter(|(other, _)| *other == position).map(|(_, entry)| *entry);
+        let endorsed = self.endorsed.keys().filter(|(other, _)| *other == position).map(|(_, entry)| *entry);
         let votes = self.iterate_rules(Position::Entry(position)).flat_map(|rules| rules.iterate_votes());
         endorsed.chain(votes.map(|value| value.hash)).collect()
     }

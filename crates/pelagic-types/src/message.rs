@@ -235,6 +235,8 @@ pub enum CeremonyMessage {
     Invitation { holder: KeyHolder, round: u32 },
     /// The answer to the invitation that has this `round`, and whose holder has `inviter_id`.
     KeyConfirmation { holder: KeyHolder, inviter_id: Bytes<16>, round: u32 },
+    /// The other answer to a candidate: `draft` is invalid, or names an item that the sender cannot obtain.
+    Objection { position: LogPosition, draft: Hash },
 }
 
 /// A process whose disk holds a fresh key for `position`.

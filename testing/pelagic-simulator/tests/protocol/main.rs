@@ -13,6 +13,7 @@ mod freshness;
 mod fuzz;
 mod group_key;
 mod hints;
+mod late_endorsers;
 mod latency;
 mod overload;
 mod participation;

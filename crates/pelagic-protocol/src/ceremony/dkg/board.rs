@@ -302,7 +302,8 @@ impl Board {
         downloader.require_item(download)
     }
 
-    fn find_evidence(&self, names: &[CompleteDealing], complaints: &[Complaint]) -> Option<Evidence> {
+    /// Returns what a draft with `names` and `complaints` needs here, if all of that is verified.
+    pub fn find_evidence(&self, names: &[CompleteDealing], complaints: &[Complaint]) -> Option<Evidence> {
         let attach_dealing = |complaint: &Complaint| {
             Some((self.items.find_dealing(&Bytes(complaint.dealing_hash))?.clone(), complaint.clone()))
         };

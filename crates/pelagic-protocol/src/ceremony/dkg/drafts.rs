@@ -249,6 +249,11 @@ impl DraftSource for ActivateDrafts<'_> {
         None
     }
 
+    fn has_items(&self, draft: &Draft) -> bool {
+        let Draft::Activate { dealings, complaints, .. } = draft else { return true };
+        self.board.find_evidence(dealings, complaints).is_some()
+    }
+
     fn prepare_check(
         &mut self,
         context: &mut Context,

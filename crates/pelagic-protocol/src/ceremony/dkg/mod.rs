@@ -121,6 +121,11 @@ impl Ceremonies {
                     self.candidates.handle_endorsement(index, position, entry, signature);
                 }
             }
+            CeremonyMessage::Objection { position, draft } => {
+                if let Some(index) = log.get_current_epoch().committee.find_index(&sender) {
+                    self.candidates.handle_objection(index, position, draft);
+                }
+            }
         }
         Ok(())
     }

@@ -1,16 +1,17 @@
 //! This validator's own drafts of one Open or Activate, and their endorsements (R2).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::combiner::{Combiner, Keys};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::Draft;
-use pelagic_types::identifiers::LogPosition;
-use pelagic_types::message::{CeremonyMessage, DraftKind, MemberSignature, Outcome};
+use pelagic_types::identifiers::{LogPosition, PeerId};
+use pelagic_types::message::{CeremonyMessage, DraftKind, MemberSignature, Message, Outcome};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::pool::Pool;
-use pelagic_types::statement::{QuorumCertificate, Statement};
+use pelagic_types::statement::{QuorumCertificate, Statement, compute_tier};
 
 use super::draft_source::{DraftSource, Preparation};
 use super::endorsement::Endorser;
@@ -19,12 +20,13 @@ use crate::context::Context;
 use crate::sync::Downloader;
 use crate::timer::Timer;
 
-/// After this many endorsement delays without a quorum, a proposer verifies the proofs that it has skipped. The
+/// After this many endorsement delays without a quorum, an objection makes a proposer verify what it has skipped. The
 /// second number applies once `f + 1` members have endorsed, when the others are more likely slow.
 const UNVERIFIED_DELAY_COUNTS: [u32; 2] = [2, 6];
-/// An announcement costs each recipient a signature, so those that have endorsed get only one in this many. Their
-/// endorsement may have been of another draft.
+/// Those that have endorsed get only one announcement in this many. Their endorsement may have been of another draft.
 const FULL_ANNOUNCEMENT_PERIOD: u32 = 4;
+/// Proposers from this rank on pace their messages, since they may be the whole committee.
+const MIN_PACED_RANK: u16 = 16;
 
 /// For this many more endorsement delays, a proposer waits to endorse and repeat a draft that it is considering. A
 /// different draft would cost every endorser another derivation.
@@ -54,6 +56,10 @@ pub(super) struct CandidateProposer {
     announcement_count: u32,
     /// By entry hash.
     endorsements: Pool<Hash>,
+    /// The members whose newest answer is an objection.
+    objectors: BTreeSet<u16>,
+    /// When this validator combines and broadcasts the quorum that it has.
+    broadcast_at: Option<Duration>,
 }
 
 impl CandidateProposer {
@@ -66,14 +72,23 @@ impl CandidateProposer {
             announcement: None,
             announcement_count: 0,
             endorsements: Pool::default(),
+            objectors: BTreeSet::new(),
+            broadcast_at: None,
         }
     }
 
     pub fn handle_endorsement(&mut self, sender: u16, entry: Hash, point: Bytes<96>) {
         self.endorsements.add_signature(entry, sender, MemberSignature { point, share_key: None });
+        self.objectors.remove(&sender);
     }
 
-    /// R2: proposes a draft in this validator's turn, and a fully verified one if that is invalid.
+    pub fn handle_objection(&mut self, sender: u16, draft: Hash) {
+        if self.announcement.is_some_and(|(announced, _)| announced == draft) {
+            self.objectors.insert(sender);
+        }
+    }
+
+    /// R2: proposes a draft in this validator's turn, and a fully verified one if a member objects to that.
     pub fn advance_turn(
         &mut self,
         context: &mut Context,
@@ -109,7 +124,7 @@ impl CandidateProposer {
                     self.endorsements.count_senders() >= endorser.get_committee().get_weak_quorum();
                 let delay = compute_endorsement_delay(context).mul_f64(slowdown)
                     * UNVERIFIED_DELAY_COUNTS[usize::from(has_weak_quorum)];
-                if context.poll_deadline(Timer::Control, *proposed_at + delay) {
+                if !self.objectors.is_empty() && context.poll_deadline(Timer::Control, *proposed_at + delay) {
                     self.verify_draft(context, endorser, source, draft.clone());
                 }
             }
@@ -137,7 +152,7 @@ impl CandidateProposer {
     }
 
     /// R2: announces the draft at intervals, and sends everyone its endorsement quorum. The `k`-th proposer backs off
-    /// to `k` intervals, so that all proposers together send only a logarithmic number of announcements.
+    /// to `k` intervals. The last endorsement completes the quorums of all proposers, so the better ones send theirs first.
     pub fn collect_endorsements(
         &mut self,
         context: &mut Context,
@@ -145,22 +160,31 @@ impl CandidateProposer {
         committee: &Committee,
     ) {
         let (Some((draft, announce_at)), position) = (&mut self.announcement, self.position) else { return };
-        let multiple = 2u32
-            .saturating_pow(self.announcement_count + 1)
-            .min(endorser.count_better_proposers(self.rank) as u32 + 1);
-        if context.poll_interval(Timer::Control, announce_at, context.get_repeat_interval() * multiple) {
+        let better_count = endorser.count_better_proposers(self.rank);
+        let multiple = 2u32.saturating_pow(self.announcement_count + 1).min(u32::from(better_count) + 1);
+        let mut interval = context.get_repeat_interval();
+        if self.rank.index >= MIN_PACED_RANK {
+            interval += context.get_broadcast_duration();
+        }
+        if context.poll_interval(Timer::Control, announce_at, interval * multiple) {
             let candidate = CeremonyMessage::Candidate { position, draft: *draft, kind: self.kind };
             let is_for_all = self.announcement_count.is_multiple_of(FULL_ANNOUNCEMENT_PERIOD);
             self.announcement_count += 1;
             let indices = (0..committee.get_size())
                 .filter(|index| is_for_all || !self.endorsements.contains_sender(*index));
-            context.send_message(indices.map(|index| committee.get_peer(index)), candidate);
+            self.send_message(context, indices.map(|index| committee.get_peer(index)), candidate.into());
         }
         let mut groups = self.endorsements.iterate_groups();
         let Some(group) = groups.find(|group| group.signatures.len() >= committee.get_quorum()) else {
             return;
         };
         drop(groups);
+        // The other proposers' tickets may be unverified.
+        let delay = context.config.max_round_trip * compute_tier(better_count.min(self.rank.index));
+        let broadcast_at = *self.broadcast_at.get_or_insert(context.now + delay);
+        if !context.poll_deadline(Timer::Control, broadcast_at) {
+            return;
+        }
         let statement = Statement::Endorsement { position, entry: group.subject };
         let message = context.get_hasher().hash_statement(&statement);
         let mut combiner =
@@ -173,7 +197,19 @@ impl CandidateProposer {
         if let Some(combination) = combination {
             let quorum =
                 QuorumCertificate { statement, bitmap: combination.bitmap, signature: combination.signature };
-            context.send_message(committee.iterate_peers(), Outcome::Quorum(quorum));
+            self.send_message(context, committee.iterate_peers(), Outcome::Quorum(quorum).into());
+        }
+    }
+
+    fn send_message(
+        &self,
+        context: &mut Context,
+        recipients: impl Iterator<Item = PeerId>,
+        message: Message,
+    ) {
+        match self.rank.index >= MIN_PACED_RANK {
+            true => context.send_paced(recipients, message),
+            false => context.send_message(recipients, message),
         }
     }
 

@@ -125,6 +125,14 @@ impl Candidates {
         }
     }
 
+    pub fn handle_objection(&mut self, sender: u16, position: LogPosition, draft: Hash) {
+        if position == self.position
+            && let Some(roles) = &mut self.roles
+        {
+            roles.proposer.handle_objection(sender, draft);
+        }
+    }
+
     pub fn handle_response(&mut self, hash: Hash, payload: &[u8]) -> Result<(), Misbehavior> {
         // An Open has an item per receiver, and an Activate per dealer.
         let member_count = self.roles.as_ref().map_or(MAX_COMMITTEE_SIZE, |roles| {

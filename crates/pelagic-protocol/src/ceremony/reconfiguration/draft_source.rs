@@ -38,6 +38,11 @@ pub(crate) trait DraftSource {
         None
     }
 
+    /// Returns whether the check of `draft` awaits no item that a proposer could serve.
+    fn has_items(&self, _draft: &Draft) -> bool {
+        true
+    }
+
     /// Gathers what the check of `draft` needs, at the expense of the member `proposer`.
     fn prepare_check(
         &mut self,

@@ -14,8 +14,8 @@ use pelagic_safety::{CheckedEntry, DamagedCompletions, Signer};
 use pelagic_types::bytes::{Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::Draft;
-use pelagic_types::identifiers::{ControlLogId, LogPosition, Position};
-use pelagic_types::message::{DraftKind, Request};
+use pelagic_types::identifiers::{ControlLogId, LogPosition, PeerId, Position};
+use pelagic_types::message::{CeremonyMessage, DraftKind, Request};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::ranking::rank_members;
 use pelagic_types::statement::{Claim, Ticket, compute_tier};
@@ -29,6 +29,8 @@ use crate::timer::Timer;
 
 /// How many drafts of one proposer are considered.
 const MAX_DRAFT_COUNT: usize = 3;
+/// How many tickets one pass verifies. Each takes a pairing check on the protocol thread.
+const MAX_TICKET_COUNT: usize = 4;
 /// By how much the slowest endorser of a quorum may exceed this validator's time for a check.
 const CHECK_DURATION_MULTIPLE: u32 = 2;
 /// A check may also have been slow because the process was paused.
@@ -54,6 +56,8 @@ struct Account {
     drafts: Vec<Hash>,
     /// The draft of the newest announcement, until it is endorsed.
     unanswered: Option<Hash>,
+    /// Whether that announcement has been answered by an objection.
+    has_objection: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +83,10 @@ pub(super) struct Endorser {
     accounts: BTreeMap<u16, Account>,
     drafts: BTreeMap<Hash, Draft>,
     verdicts: BTreeMap<Hash, Verdict>,
+    /// Since when each draft has lacked an item although this validator was ready.
+    incomplete_since: BTreeMap<Hash, Duration>,
+    /// The drafts that have done so for `D`, and still did in the last pass.
+    unobtainable: BTreeSet<Hash>,
     /// When this validator first looked for drafts.
     started_at: Option<Duration>,
     /// When this validator could first have built a draft itself.
@@ -101,6 +109,8 @@ impl Endorser {
             accounts: BTreeMap::new(),
             drafts: BTreeMap::new(),
             verdicts: BTreeMap::new(),
+            incomplete_since: BTreeMap::new(),
+            unobtainable: BTreeSet::new(),
             started_at: None,
             ready_at: None,
             matching_draft: None,
@@ -143,8 +153,8 @@ impl Endorser {
     }
 
     /// Returns how many members with a better rank than `rank` have announced a draft.
-    pub fn count_better_proposers(&self, rank: Rank) -> usize {
-        self.accounts.values().filter(|account| account.rank < rank).count()
+    pub fn count_better_proposers(&self, rank: Rank) -> u16 {
+        self.accounts.values().filter(|account| account.rank < rank).count() as u16
     }
 
     /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.
@@ -178,11 +188,12 @@ impl Endorser {
             ticket,
             drafts: Vec::new(),
             unanswered: None,
+            has_objection: false,
         });
         if !account.drafts.contains(&draft) && account.drafts.len() < MAX_DRAFT_COUNT {
             account.drafts.push(draft);
         }
-        account.unanswered = Some(draft);
+        (account.unanswered, account.has_objection) = (Some(draft), false);
     }
 
     pub fn insert_own_draft(&mut self, context: &Context, kind: DraftKind, draft: Draft) {
@@ -219,19 +230,28 @@ impl Endorser {
         self.verdicts.remove(draft);
     }
 
-    /// R3: endorses each valid draft whose newest announcement is unanswered.
+    /// R3: answers the newest announcements of each valid draft with an endorsement, and those of an invalid or
+    /// unobtainable one with an objection.
     pub fn answer_candidates(&mut self, context: &mut Context, signer: &mut Signer, epochs: &Epochs) {
+        let mut unanswered = BTreeMap::<Hash, Vec<(PeerId, &mut Account)>>::new();
         for (proposer, account) in &mut self.accounts {
-            if let Some(Verdict::Valid(checked)) =
-                account.unanswered.and_then(|draft| self.verdicts.get(&draft))
-                && signer.request_endorsement(
-                    context.get_hasher(),
-                    epochs,
-                    checked,
-                    self.committee.get_peer(*proposer),
-                )
-            {
-                account.unanswered = None;
+            if let Some(draft) = account.unanswered {
+                unanswered.entry(draft).or_default().push((self.committee.get_peer(*proposer), account));
+            }
+        }
+        for (draft, mut accounts) in unanswered {
+            let verdict = self.verdicts.get(&draft);
+            if let Some(Verdict::Valid(checked)) = verdict {
+                let proposers = accounts.iter().map(|(peer, _)| *peer).collect();
+                if signer.request_endorsement(context.get_hasher(), epochs, checked, proposers) {
+                    accounts.into_iter().for_each(|(_, account)| account.unanswered = None);
+                }
+            } else if matches!(verdict, Some(Verdict::Invalid)) || self.unobtainable.contains(&draft) {
+                accounts.retain_mut(|(_, account)| !std::mem::replace(&mut account.has_objection, true));
+                if !accounts.is_empty() {
+                    let objection = CeremonyMessage::Objection { position: self.position, draft };
+                    context.send_paced(accounts.into_iter().map(|(peer, _)| peer), objection);
+                }
             }
         }
     }
@@ -254,37 +274,58 @@ impl Endorser {
             };
             Some((rank, *proposer, *hash))
         });
-        let (mut endorsed, mut downloading) = (BTreeSet::new(), BTreeSet::new());
+        // The drafts for which a further proposer is of no use, so that its ticket does not matter.
+        let mut covered = BTreeSet::new();
+        let (mut endorsed_count, mut ticket_budget) = (0, MAX_TICKET_COUNT);
         self.is_contested = false;
-        for (rank, proposer, hash) in ranked.collect::<BTreeSet<_>>() {
-            if !self.poll_admission(context, rank, endorsed.len()) {
-                break;
-            }
-            if !self.verify_ticket(context, proposer) {
+        self.unobtainable.clear();
+        let mut ranked = Vec::from_iter(ranked);
+        ranked.sort_unstable();
+        for (rank, proposer, hash) in ranked {
+            if covered.contains(&hash) || matches!(self.verdicts.get(&hash), Some(Verdict::Invalid)) {
                 continue;
             }
-            match self.verdicts.get(&hash) {
-                Some(Verdict::Invalid) => continue,
+            if !self.poll_admission(context, rank, endorsed_count) {
+                break;
+            }
+            if !self.poll_ticket(context, proposer, &mut ticket_budget) {
+                continue;
+            }
+            let is_covered = match self.verdicts.get(&hash) {
                 Some(Verdict::Valid(_)) => {
-                    if endorsed.is_empty() {
+                    if endorsed_count == 0 {
                         self.best_endorsed = Some(hash);
                     }
-                    endorsed.insert(hash);
+                    endorsed_count += 1;
+                    true
                 }
+                Some(Verdict::Pending | Verdict::Invalid) => true,
                 None if self.drafts.contains_key(&hash) => {
-                    self.check_draft(context, downloader, source, proposer, hash)
+                    self.check_draft(context, downloader, source, proposer, hash);
+                    self.poll_items(context, source, hash)
                 }
-                None if !downloading.contains(&hash) => {
+                None => {
                     let peer = self.committee.get_peer(proposer);
                     let download = Download::from_announcement(context, Request::Draft(hash), peer);
-                    if downloader.require_item(download) == Progress::Pending {
-                        downloading.insert(hash);
-                    }
+                    downloader.require_item(download) == Progress::Pending
                 }
-                Some(Verdict::Pending) | None => {}
-            }
+            };
+            covered.extend(is_covered.then_some(hash));
             self.is_contested = true;
         }
+    }
+
+    /// Returns whether the check of the draft `hash` awaits no item. A member that is not ready lacks items because
+    /// it is slow, so only a ready one counts the time until its objection (R3).
+    fn poll_items(&mut self, context: &mut Context, source: &impl DraftSource, hash: Hash) -> bool {
+        let has_items = self.verdicts.contains_key(&hash) || source.has_items(&self.drafts[&hash]);
+        if !has_items && self.ready_at.is_some() {
+            let since = *self.incomplete_since.entry(hash).or_insert(context.now);
+            if context.poll_deadline(Timer::Control, since + compute_endorsement_delay(context)) {
+                self.unobtainable.insert(hash);
+            }
+        }
+        has_items
     }
 
     /// R4: members normally build the same draft, which then needs neither a download nor its tier.
@@ -313,9 +354,15 @@ impl Endorser {
         )
     }
 
-    fn verify_ticket(&mut self, context: &mut Context, proposer: u16) -> bool {
+    /// Returns whether the ticket of `proposer` is known to be valid. Its verification takes one from `budget`.
+    fn poll_ticket(&mut self, context: &mut Context, proposer: u16, budget: &mut usize) -> bool {
         let account = self.accounts.get_mut(&proposer).expect("`proposer` has announced a draft");
         if let TicketStatus::Unverified(ticket) = account.ticket {
+            let Some(remaining) = budget.checked_sub(1) else {
+                context.schedule_control();
+                return false;
+            };
+            *budget = remaining;
             let claim =
                 Claim::Candidate { committee_root: self.committee.get_root(), position: self.position };
             account.ticket = TicketStatus::Accepted;

@@ -16,6 +16,8 @@ pub(super) struct Rank {
     /// Each has twice as many members as the one before.
     pub tier: u32,
     priority: u64,
+    /// The expected number of members with a better rank.
+    pub index: u16,
     tier_delay: Duration,
     /// Separates the turns within a tier.
     offset: Duration,
@@ -30,7 +32,7 @@ impl Rank {
     /// Returns the rank for an Open of the member at `index` of the position's public ranking.
     pub fn from_ranking(context: &Context, index: u16) -> Self {
         let tier_delay = context.config.candidate_delay.min(context.get_phase_window());
-        Self { tier: compute_tier(index), priority: index.into(), tier_delay, offset: Duration::ZERO }
+        Self { tier: compute_tier(index), priority: index.into(), index, tier_delay, offset: Duration::ZERO }
     }
 
     /// Returns the rank for an Activate.
@@ -41,6 +43,7 @@ impl Rank {
         Self {
             tier: compute_tier(index / FIRST_TIER_SIZE),
             priority: ticket.compute_priority(),
+            index,
             tier_delay,
             offset: step * (index % FIRST_TIER_SIZE).into(),
         }

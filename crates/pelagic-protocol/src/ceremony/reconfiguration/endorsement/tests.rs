@@ -1,5 +1,6 @@
 use pelagic_types::bytes::Bytes;
 use pelagic_types::entry::CompleteDealing;
+use pelagic_types::message::Message;
 
 use super::*;
 use crate::ceremony::reconfiguration::candidate::CandidateProposer;
@@ -32,6 +33,10 @@ impl DraftSource for Source {
             _ if *draft == create_draft(WITHHELD) => Preparation::Waiting,
             _ => Preparation::Ready(()),
         }
+    }
+
+    fn has_items(&self, draft: &Draft) -> bool {
+        *draft != create_draft(WITHHELD)
     }
 
     fn prepare_check(&mut self, _: &mut Context, _: &mut Downloader, draft: &Draft, _: u16) -> Preparation {
@@ -160,6 +165,7 @@ fn proposer_announces_a_second_draft_only_after_verifying_it() {
             &mut endorser,
             &mut Source { own_number },
         );
+        proposer.handle_objection(0, create_draft(POISONED).compute_hash());
         endorser.drafts.len()
     };
     let steps =
@@ -248,6 +254,7 @@ fn endorsers_get_every_fourth_announcement_of_each_draft() {
             );
             proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
             (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
+            proposer.handle_objection(3, create_draft(POISONED).compute_hash());
             take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
         },
     );
@@ -287,4 +294,75 @@ fn slow_genesis_stretches_the_tiers() {
         harness.endorser.estimate_slowdown(&harness.context)
     });
     assert_eq!(slowdowns, [1.0, 3.0, 8.0]);
+}
+
+#[test]
+fn proposer_verifies_its_draft_only_while_a_member_objects_to_it() {
+    let Harness { fixture, mut context, mut endorser } = Harness::new();
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 0));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let mut count_drafts = |proposer: &mut CandidateProposer, own_number| {
+        for _ in 0..2 {
+            context.now += Duration::from_secs(60);
+            let (downloader, source) = (&mut Downloader::default(), &mut Source { own_number });
+            proposer.advance_turn(&mut context, downloader, &mut endorser, source);
+        }
+        endorser.drafts.len()
+    };
+    assert_eq!([POISONED, 1].map(|own_number| count_drafts(&mut proposer, own_number)), [1, 1]);
+    proposer.handle_objection(0, create_draft(2).compute_hash());
+    proposer.handle_objection(1, create_draft(POISONED).compute_hash());
+    proposer.handle_endorsement(1, Hash::ZERO, Bytes([0; 96]));
+    assert_eq!(count_drafts(&mut proposer, 1), 1);
+    proposer.handle_objection(2, create_draft(POISONED).compute_hash());
+    assert_eq!(count_drafts(&mut proposer, 1), 2);
+}
+
+#[test]
+fn objects_once_per_announcement_if_an_item_is_missing_a_delay_after_readiness() {
+    let mut harness = Harness::new();
+    let (mut signer, epochs) = (harness.fixture.create_signer(0, &[]), harness.fixture.create_epochs());
+    let mut count_objections = |harness: &mut Harness, now_ms| {
+        harness.list_checked(now_ms);
+        harness.endorser.answer_candidates(&mut harness.context, &mut signer, &epochs);
+        let messages = take_messages(&mut harness.context).into_iter();
+        messages
+            .filter(|(_, message)| matches!(message, Message::Ceremony(CeremonyMessage::Objection { .. })))
+            .count()
+    };
+    harness.announce_draft(0, WITHHELD);
+    assert_eq!([0, 60_000].map(|now_ms| count_objections(&mut harness, now_ms)), [0, 0]);
+    harness.endorser.record_readiness(harness.context.now);
+    let counts = [60_000, 60_999, 61_000, 62_000].map(|now_ms| count_objections(&mut harness, now_ms));
+    assert_eq!(counts, [0, 0, 1, 0]);
+    harness.announce_draft(0, WITHHELD);
+    assert_eq!(count_objections(&mut harness, 62_000), 1);
+}
+
+#[test]
+fn verifies_one_ticket_of_a_draft_unless_it_lacks_items_and_few_per_pass() {
+    let counts = [1, WITHHELD].map(|number| {
+        let mut harness = Harness::new();
+        let Harness { fixture, context, endorser } = &mut harness;
+        let claim =
+            Claim::Candidate { committee_root: endorser.committee.get_root(), position: endorser.position };
+        let draft = create_draft(number);
+        for proposer in 0..10 {
+            let kind = DraftKind::Activate(fixture.create_signer(proposer.into(), &[]).create_ticket(&claim));
+            endorser.handle_candidate(context, proposer, kind, draft.compute_hash());
+        }
+        endorser.insert_draft(draft.compute_hash(), draft);
+        endorser.record_readiness(Duration::ZERO);
+        [60_000, 61_000, 62_000].map(|now_ms| {
+            harness.list_checked(now_ms);
+            harness
+                .endorser
+                .accounts
+                .values()
+                .filter(|account| account.ticket == TicketStatus::Accepted)
+                .count()
+        })
+    });
+    assert_eq!(counts, [[1, 1, 1], [4, 8, 10]]);
 }
