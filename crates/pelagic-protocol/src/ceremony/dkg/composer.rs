@@ -35,6 +35,8 @@ pub(super) struct Composer {
     /// The names and the digests of the draft.
     composed: Option<(Vec<CompleteDealing>, Vec<BundleDigests>)>,
     has_failed: bool,
+    /// Whether the last pass has lacked the skipped parts. That ends if the proposer repeats an endorsed draft instead.
+    needs_all: bool,
 }
 
 /// Returns a member that has registered, and does not skip `part`.
@@ -53,9 +55,22 @@ impl Composer {
         self.composed.as_ref().filter(|_| !self.has_failed)
     }
 
-    /// Records that the own draft has got no quorum.
+    /// Records that this pass lacks the skipped parts, since the peers' have yielded no draft or one with an objection.
     pub fn record_failure(&mut self) {
-        self.has_failed = true;
+        (self.has_failed, self.needs_all) = (true, true);
+    }
+
+    /// Records a failure if the peers' parts are overdue. Call it in each pass in which the proposer lacks a draft.
+    pub fn poll_timeout(&mut self, context: &mut Context) {
+        let delay = compute_endorsement_delay(context) * REQUEST_DELAY_COUNT;
+        let requested_at = self.requested_at.filter(|_| self.composed.is_none());
+        let due_at = requested_at.and_then(|time| self.fallback_at.max(Some(time + delay)));
+        if self.has_failed {
+            self.record_failure();
+        } else if due_at.is_some_and(|time| context.poll_deadline(Timer::Control, time)) {
+            self.record_failure();
+            context.schedule_control();
+        }
     }
 
     pub fn handle_response(
@@ -91,17 +106,8 @@ impl Composer {
     /// Returns whether the skipped parts must be downloaded.
     pub fn poll_fallback(&mut self, context: &mut Context) -> bool {
         self.started_at.get_or_insert(context.now);
-        let delay = compute_endorsement_delay(context);
-        let due_at = match self.requested_at {
-            _ if self.has_failed => self.fallback_at,
-            Some(time) if self.composed.is_none() => {
-                self.fallback_at.max(Some(time + delay * REQUEST_DELAY_COUNT))
-            }
-            _ => None,
-        };
-        let is_due = due_at.is_some_and(|time| context.poll_deadline(Timer::Control, time));
-        self.has_failed |= is_due;
-        is_due
+        std::mem::take(&mut self.needs_all)
+            && self.fallback_at.is_some_and(|time| context.poll_deadline(Timer::Control, time))
     }
 
     /// Requests the parts of which the `selected` dealings lack a completion here, and composes the draft. The peers

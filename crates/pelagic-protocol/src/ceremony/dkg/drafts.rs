@@ -162,6 +162,7 @@ impl DraftSource for ActivateDrafts<'_> {
     }
 
     fn prepare_draft(&mut self, context: &mut Context, downloader: &mut Downloader) {
+        self.composer.poll_timeout(context);
         if let Some(selected) = self.find_selected().filter(|_| self.can_propose()) {
             let is_qualified = |dealer| !self.complaints.contains_key(&dealer);
             self.composer.compose_draft(context, downloader, self.board, &selected, is_qualified);
