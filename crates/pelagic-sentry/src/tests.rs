@@ -293,6 +293,45 @@ async fn leaves_a_sentry_that_stops_answering_for_another() {
 }
 
 #[tokio::test]
+async fn moves_the_routes_of_a_sentry_that_answers_heartbeats_but_reaches_no_peer() {
+    let ((listener, address), (_peer_listener, peer_address)) =
+        (bind_listener().await, bind_listener().await);
+    let (uplink_sender, has_uplink) = tokio::sync::watch::channel(true);
+    tokio::spawn(async move {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        stream.read_exact(&mut [0; 6]).await.unwrap();
+        let (mut channel, ..) = Channel::answer_handshake(stream).await.unwrap();
+        channel.writer.write_message(&Verdict::Ok(0)).await.unwrap();
+        loop {
+            let response = match channel.reader.read_message().await.unwrap() {
+                Request::Heartbeat => Response::Heartbeat { receives_datagrams: true },
+                Request::Connect { request_id, .. } if *has_uplink.borrow() => {
+                    Response::Answer { request_id, answer: Answer::Connected([0; 16]) }
+                }
+                _ => continue,
+            };
+            channel.writer.write_message(&response).await.unwrap();
+        }
+    });
+    let sentry = start_sentry(usize::MAX, None);
+    let (validator, _socket) = start_validator(&[address, sentry.validator_listen], VALIDATOR_SECRET);
+    let watch_route = async |sentry_address| loop {
+        let stream = validator.connect_socket(peer_address).await.unwrap();
+        if stream.peer_addr().unwrap() == sentry_address {
+            break validator.watch_route(&stream, None);
+        }
+    };
+    let (route_failure, other_failure) =
+        (watch_route(address).await, watch_route(sentry.validator_listen).await);
+
+    uplink_sender.send_replace(false);
+    validator.test_routes(vec![peer_address]);
+    await_with_timeout(async { tokio::join!(route_failure, validator.wait_for_failure()) }).await;
+    assert!(timeout(Duration::ZERO, other_failure).await.is_err());
+    assert_eq!(validator.count_connected(), 2);
+}
+
+#[tokio::test]
 async fn carries_a_stream_in_each_direction_for_1000_peers() {
     // Each stream takes four descriptors of this process.
     let peer_count = (rlimit::increase_nofile_limit(u64::MAX).unwrap() as usize / 16).min(1000);

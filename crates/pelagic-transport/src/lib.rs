@@ -134,6 +134,7 @@ pub struct Inbox {
 enum BackgroundCommand {
     Send { recipients: Vec<PeerId>, payload: Arc<[u8]> },
     SetPeers(Vec<(PeerId, String)>),
+    SetStalled(bool),
 }
 
 /// The recipients and the payload of a message.
@@ -173,7 +174,6 @@ impl Transport {
             config.credentials.clone(),
             metrics.duplicate_handshakes.clone(),
         ));
-        let is_stalled = watch::Sender::new(false);
         let slowdown = Arc::new(Slowdown::new(Instant::now()));
         let create_router = |lane,
                              runtime: &Handle,
@@ -187,7 +187,7 @@ impl Transport {
                 limits: get_limits(lane).extend_timeouts(config.max_round_trip),
                 credentials: config.credentials.clone(),
                 own_address: own_address.clone(),
-                is_stalled: is_stalled.clone(),
+                is_stalled: watch::Sender::new(false),
                 stream_rate: AtomicU32::new(0),
                 admitted_count: AtomicU32::new(0),
                 dial_gate: DialGate::new(config.max_round_trip),
@@ -335,10 +335,10 @@ impl Transport {
         self.datagrams.set_conditions(conditions);
         let NetworkConditions { is_stalled, stream_rate, .. } = conditions;
         self.background.context.stream_rate.store(stream_rate.unwrap_or(0), Ordering::Relaxed);
-        self.certification
-            .context
-            .is_stalled
-            .send_if_modified(|value| std::mem::replace(value, is_stalled) != is_stalled);
+        let stall = &self.certification.context.is_stalled;
+        if stall.send_if_modified(|value| std::mem::replace(value, is_stalled) != is_stalled) {
+            self.unflushed_commands.push(BackgroundCommand::SetStalled(is_stalled));
+        }
     }
 
     /// Queues `payload` until [`Self::flush_messages`].
@@ -420,6 +420,9 @@ async fn execute_commands(
                 BackgroundCommand::SetPeers(peers) => {
                     router.send_messages(std::mem::take(&mut messages));
                     router.set_peers(&peers);
+                }
+                BackgroundCommand::SetStalled(is_stalled) => {
+                    router.context.is_stalled.send_replace(is_stalled);
                 }
                 BackgroundCommand::Send { recipients, payload } => {
                     command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);

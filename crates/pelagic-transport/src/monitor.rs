@@ -21,7 +21,7 @@ use super::peers::Direction;
 use super::session::announcement::Announcement;
 use super::session::handshake::{Purpose, Session};
 use super::stream::address::Address;
-use super::stream::dialer::{open_session, run_handshake};
+use super::stream::dialer::{open_session, run_probe};
 use super::stream::router::Router;
 
 /// For the node's own probes, and as many for the requested ones.
@@ -242,14 +242,7 @@ impl PeerMonitor {
         stream: TcpStream,
     ) -> Result<(), TransportError> {
         let context = &self.router.context;
-        let handshake = run_handshake(
-            context,
-            address,
-            stream,
-            Purpose::Probe,
-            Some(context.credentials.get_peer_id()),
-            false,
-        );
+        let handshake = run_probe(context, address, stream, Some(context.credentials.get_peer_id()));
         self.finish_probe(handshake, Instant::now() + self.probe_timeout).await.map(drop)
     }
 

@@ -29,6 +29,8 @@ pub trait Tunnel: Send + Sync {
     fn get_remote_address(&self, stream: &TcpStream) -> Option<SocketAddr>;
     /// Completes when the route of `stream` fails. Datagrams that start with the big-endian `session_id` take that route too.
     fn watch_route(&self, stream: &TcpStream, session_id: Option<u64>) -> BoxFuture<'static, ()>;
+    /// Asks for a test of every route with some of `peer_addresses`, because an answer is overdue. It does not block.
+    fn test_routes(&self, peer_addresses: Vec<SocketAddr>);
     /// Waits for the next failure of any route.
     fn wait_for_failure(&self) -> BoxFuture<'_, ()>;
     /// Returns the destination and the bytes of the datagram that delivers `bytes` to `address`, if there is a route.

@@ -2,38 +2,45 @@
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use foldhash::HashSet;
-use parking_lot::Mutex;
 use pelagic_types::identifiers::PeerId;
 use prometheus_client::metrics::gauge::Gauge;
 
-/// It has its own lock, which a reader on another thread holds only to copy a pointer.
+/// It has no lock, since threads of both priorities use it. Its writers must take turns.
 pub(crate) struct PeerSet {
-    ids: Mutex<Arc<HashSet<PeerId>>>,
+    ids: ArcSwap<HashSet<PeerId>>,
     gauge: Gauge,
 }
 
 impl PeerSet {
     pub(super) fn new(gauge: Gauge) -> Self {
-        Self { ids: Mutex::default(), gauge }
+        Self { ids: ArcSwap::default(), gauge }
     }
 
     pub(super) fn set_member(&self, id: PeerId, is_member: bool) {
-        let mut ids = self.ids.lock();
-        let ids = Arc::make_mut(&mut ids);
+        if self.contains_peer(&id) == is_member {
+            return;
+        }
+        let mut ids = HashSet::clone(&self.ids.load());
         if is_member {
             ids.insert(id);
         } else {
             ids.remove(&id);
         }
         self.gauge.set(ids.len() as i64);
+        self.ids.store(Arc::new(ids));
+    }
+
+    pub(super) fn contains_peer(&self, id: &PeerId) -> bool {
+        self.ids.load().contains(id)
     }
 
     pub(super) fn count_peers(&self) -> usize {
-        self.ids.lock().len()
+        self.ids.load().len()
     }
 
     pub(super) fn list_peers(&self) -> Arc<HashSet<PeerId>> {
-        self.ids.lock().clone()
+        self.ids.load_full()
     }
 }

@@ -343,6 +343,40 @@ async fn second_process_replaces_one_that_answers_no_challenge() {
     assert!(second.transport.get_monitor().get_duplicate_report().is_none());
 }
 
+/// Returns whether a second process replaces the first before the challenge's timeout, if the first one's packets are dropped.
+async fn is_replaced_early(had_address: bool, is_second_listed: bool, max_round_trip: Duration) -> bool {
+    let [mut node, mut first, mut second] =
+        [1, 2, 2].map(|key_byte| TestNode::start_with_round_trip(key_byte, max_round_trip));
+    let (router, peer) = (node.transport.certification.clone(), first.id);
+    node.transport.set_peers(vec![(peer, "127.0.0.1:1".into())]);
+    first.transport.set_peers(vec![(node.id, node.address.to_string())]);
+    node.run_until(|node| node.transport.get_monitor().list_responsive_peers().contains(&peer)).await;
+    if is_second_listed {
+        node.transport.set_peers(vec![(peer, second.address.to_string())]);
+    }
+    // The node's datagrams are no longer polled, so this stays.
+    router.context.datagram_peers.set_member(peer, had_address);
+    let connection = router.access_table(|table| table.find_peer(peer)?.get_connection().cloned()).unwrap();
+    let drop_packet = socket2::SockFilter::new(nix::libc::BPF_RET as u16, 0, 0, 0);
+    socket2::SockRef::from(connection.get_socket()).attach_filter(&[drop_packet]).unwrap();
+    drop(connection);
+    let started_at = Instant::now();
+    second.transport.set_peers(vec![(node.id, node.address.to_string())]);
+    let instance_id = get_instance(&second);
+    second.run_until(|_| find_instance(&node, peer) == Some(instance_id)).await;
+    started_at.elapsed() < router.context.limits.acknowledgement_timeout
+}
+
+#[tokio::test]
+async fn silent_host_loses_its_connection_early_only_to_the_process_that_has_taken_its_address() {
+    let results = tokio::join!(
+        is_replaced_early(true, true, Duration::from_secs(3)),
+        is_replaced_early(true, false, Duration::from_millis(250)),
+        is_replaced_early(false, true, Duration::from_millis(250)),
+    );
+    assert_eq!(results, (true, false, false));
+}
+
 #[tokio::test]
 async fn proof_counts_only_for_its_subject_and_from_the_same_key() {
     let [process, duplicate, other] = [1, 1, 2].map(TestNode::start_transport);

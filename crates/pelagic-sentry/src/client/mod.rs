@@ -3,6 +3,7 @@
 mod session;
 mod socket;
 mod supervision;
+mod uplinks;
 
 use std::collections::HashMap;
 use std::io;
@@ -51,6 +52,8 @@ pub struct Sentries {
     routes: Arc<Mutex<HashMap<RawFd, Route>>>,
     incoming_sender: mpsc::Sender<(std::net::TcpStream, SocketAddr)>,
     incoming_receiver: tokio::sync::Mutex<mpsc::Receiver<(std::net::TcpStream, SocketAddr)>>,
+    /// The peers with which to test the sentries' uplinks.
+    test_requests: mpsc::Sender<Vec<SocketAddr>>,
     failed: Notify,
     failure_count: Counter,
 }
@@ -76,7 +79,7 @@ impl Link {
 
 impl Route {
     fn new(session: &Session, remote_address: SocketAddr) -> Self {
-        Self { remote_address, sentry_index: session.index, ended: session.ended.clone() }
+        Self { remote_address, sentry_index: session.index, ended: session.subscribe_route_end() }
     }
 }
 
@@ -91,6 +94,7 @@ impl Sentries {
         failure_count: Counter,
     ) -> Arc<Self> {
         let (incoming_sender, incoming_receiver) = mpsc::channel(1);
+        let (test_requests, peer_addresses) = mpsc::channel(1);
         let sentries = Arc::new(Self {
             key_pair,
             runtime: runtime.clone(),
@@ -102,6 +106,7 @@ impl Sentries {
             routes: Arc::default(),
             incoming_sender,
             incoming_receiver: incoming_receiver.into(),
+            test_requests,
             failed: Notify::new(),
             failure_count,
         });
@@ -109,6 +114,7 @@ impl Sentries {
             let hello = Hello { instance_id, dialed_address };
             runtime.spawn(supervision::maintain_session(sentries.clone(), index, hello));
         }
+        runtime.spawn(uplinks::supervise_uplinks(sentries.clone(), peer_addresses));
         sentries
     }
 
@@ -232,6 +238,10 @@ impl Tunnel for Sentries {
             self.sentry_indices.lock().insert(session_id, route.sentry_index);
         }
         Box::pin(route.ended.cancelled_owned())
+    }
+
+    fn test_routes(&self, peer_addresses: Vec<SocketAddr>) {
+        let _ = self.test_requests.try_send(peer_addresses);
     }
 
     fn wait_for_failure(&self) -> BoxFuture<'_, ()> {

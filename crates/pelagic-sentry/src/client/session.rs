@@ -33,6 +33,8 @@ pub(super) struct Session {
     pub(super) unanswered_count: AtomicU32,
     pub(super) lacks_datagrams: AtomicBool,
     pub(super) ended: CancellationToken,
+    /// A child of `ended`, for the routes since the last [`Self::end_routes`].
+    routes_ended: Mutex<Option<CancellationToken>>,
 }
 
 /// Removes its entry from [`Session::pending_requests`].
@@ -68,8 +70,19 @@ impl Session {
             unanswered_count: AtomicU32::new(0),
             lacks_datagrams: AtomicBool::new(false),
             ended: CancellationToken::new(),
+            routes_ended: Mutex::default(),
         };
         Ok((session, channel, receiver))
+    }
+
+    /// Returns the token that ends a new route through this sentry.
+    pub(super) fn subscribe_route_end(&self) -> CancellationToken {
+        self.routes_ended.lock().get_or_insert_with(|| self.ended.child_token()).clone()
+    }
+
+    /// Ends the routes through this sentry, and returns whether it has had any since the last call.
+    pub(super) fn end_routes(&self) -> bool {
+        self.routes_ended.lock().take().inspect(CancellationToken::cancel).is_some()
     }
 
     /// Returns `None` if the session ends first.

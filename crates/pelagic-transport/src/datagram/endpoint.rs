@@ -67,6 +67,8 @@ pub(super) struct Output {
     pub(super) message_counts: [u32; KIND_NAMES.len()],
     /// How many of them repeat an unacknowledged one.
     pub(super) repetition_count: u32,
+    /// Whether a peer that was responsive has not answered a probe or a signature in time.
+    pub(super) has_overdue_answer: bool,
 }
 
 pub(super) struct Endpoint {
@@ -132,6 +134,15 @@ impl Endpoint {
     /// Returns when [`Self::poll_datagrams`] must be called at the latest.
     pub(super) fn get_deadline(&self) -> Instant {
         self.pacer.get_deadline().into_iter().fold(self.sweep.get_deadline(), Instant::min)
+    }
+
+    /// Returns the addresses of up to `count` random peers that are not silent.
+    pub(super) fn sample_addresses(&self, count: usize) -> Vec<SocketAddr> {
+        let links = self.links.iter().filter(|(peer, _)| !self.responsiveness.is_silent(peer));
+        let mut addresses =
+            fastrand::choose_multiple(links.filter_map(|(_, link)| link.get_address()), count);
+        fastrand::shuffle(&mut addresses);
+        addresses
     }
 
     /// Records that the socket cannot keep up. For a while, every message then starts a fallback, and probes in
@@ -373,6 +384,7 @@ impl Endpoint {
             || self.answers.has_outage(now)
             || link.path.has_failed()
             || (delivery.is_retry && is_unanswered);
+        self.output.has_overdue_answer |= delivery.is_retry && link.path.is_reply_overdue(now);
         // Any other message is acknowledged, and so shows by itself whether it needs the stream.
         let is_agreement = delivery.uses_datagram || delivery.is_retry;
         let may_start_fallback = may_lose_datagrams

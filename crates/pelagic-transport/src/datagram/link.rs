@@ -110,6 +110,11 @@ impl Link {
         self.sessions.iter().any(|session| session.is_open)
     }
 
+    /// Returns where the datagrams go.
+    pub(super) fn get_address(&self) -> Option<SocketAddr> {
+        self.sessions.last()?.address
+    }
+
     /// Returns that of the session that sends.
     pub(super) fn get_stream_state(&self) -> StreamState {
         self.sessions.last().map_or(StreamState::Open, |session| session.stream_state)

@@ -55,6 +55,8 @@ use crate::network::Tunnel;
 const MAX_READ_COUNT: usize = 1024;
 /// The rejected datagrams, including second copies, above which the socket counts as flooded.
 const REJECTION_RATE: Rate = Rate { cost_per_second: 50_000, burst: Duration::from_millis(100) };
+/// The peers with which a tunnel tests its routes. A third of all may be down.
+const TESTED_PEER_COUNT: usize = 4;
 /// For how long a flooded socket is not read.
 const FLOOD_PAUSE: Duration = Duration::from_millis(50);
 
@@ -193,6 +195,9 @@ impl Datagrams {
     pub(super) fn flush_messages(&mut self) -> Vec<(Vec<PeerId>, Arc<[u8]>)> {
         let mut datagrams = self.endpoint.poll_datagrams(Instant::now());
         if let Some(tunnel) = &self.tunnel {
+            if std::mem::take(&mut self.endpoint.output.has_overdue_answer) {
+                tunnel.test_routes(self.endpoint.sample_addresses(TESTED_PEER_COUNT));
+            }
             datagrams.retain_mut(|datagram| {
                 let outer = tunnel.encapsulate_datagram(datagram.address, &datagram.bytes);
                 outer.map(|outer| (datagram.address, datagram.bytes) = outer).is_some()

@@ -185,6 +185,7 @@ impl Endpoint {
         let (probe, is_suspect) = (self.create_probe(now), now < self.suspect_until);
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.may_have_returned = false;
+        self.output.has_overdue_answer |= link.path.is_awaiting_answer();
         if link.path.record_probe(now, is_suspect) {
             let round_trip = link.path.get_stream_round_trip().max(self.answers.get_shared_round_trip());
             self.responsiveness.record_probe(now, peer, round_trip);

@@ -19,11 +19,14 @@ use super::DuplicateProof;
 use crate::datagram::Control;
 use crate::error::TransportError;
 use crate::session::handshake::{Purpose, Session};
+use crate::stream::address::Address;
 use crate::stream::dialer::open_session;
 use crate::stream::framing::{Decoder, Encoder};
 use crate::stream::router::Router;
 
 const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// How often [`has_left_address`] is checked during a challenge.
+const DEPARTURE_CHECK_COUNT: u32 = 4;
 
 /// Returns `session` unless another process with its identity answers on the lane of `certification`. It
 /// `is_at_listed_address` if this node has dialed that.
@@ -78,7 +81,49 @@ async fn challenge_incumbent(
             }
         }
     };
-    timeout(router.context.compute_measured_limits().acknowledgement_timeout, wait_for_proof).await.ok()?
+    let duration = router.context.compute_measured_limits().acknowledgement_timeout;
+    let wait_for_departure = async {
+        loop {
+            sleep(duration / DEPARTURE_CHECK_COUNT).await;
+            if has_left_address(&router, peer_id, instance_id, is_at_listed_address).await {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = timeout(duration, wait_for_proof) => result.ok()?,
+        () = wait_for_departure => None,
+    }
+}
+
+/// Returns whether the connected process of `peer_id` had the listed address, its host acknowledges nothing, and
+/// `instance_id` answers there now. The host of a paused or slow process still acknowledges.
+async fn has_left_address(
+    router: &Arc<Router>,
+    peer_id: PeerId,
+    instance_id: u64,
+    is_at_listed_address: bool,
+) -> bool {
+    let find_silent_address = || {
+        let (connection, address) = router.access_table(|table| {
+            let peer = table.find_peer(peer_id)?;
+            Some((peer.get_connection()?.clone(), peer.get_address()?.clone()))
+        })?;
+        // Datagrams go only to the listed address (T7).
+        let had_address = router.context.datagram_peers.contains_peer(&peer_id);
+        (had_address && connection.read_send_state().is_ok_and(|state| state.is_retransmitting))
+            .then_some(address)
+    };
+    let Some(address) = find_silent_address() else { return false };
+    (is_at_listed_address || find_listed_instance(router, peer_id, &address).await == Some(instance_id))
+        && find_silent_address().is_some()
+}
+
+/// Returns the `instance_id` of the process of `peer_id` that answers at `address`.
+async fn find_listed_instance(router: &Router, peer_id: PeerId, address: &Address) -> Option<u64> {
+    let probe = Box::pin(open_session(&router.context, address, Purpose::Probe, Some(peer_id)));
+    Some(probe.await.ok()?.announcement.instance_id)
 }
 
 /// Opens the stream of a suspended session with another process than `instance_id`, if that still answers at the listed
@@ -96,10 +141,7 @@ async fn resume_incumbent(
         })
     };
     let (incumbent_id, address) = find_suspended().filter(|(id, _)| *id != instance_id)?;
-    let probe = Box::pin(open_session(&router.context, &address, Purpose::Probe, Some(peer_id)));
-    if is_at_listed_address
-        || !probe.await.is_ok_and(|session| session.announcement.instance_id == incumbent_id)
-    {
+    if is_at_listed_address || find_listed_instance(router, peer_id, &address).await != Some(incumbent_id) {
         router.access_table(|table| table.end_suspended(peer_id));
         return None;
     }

@@ -247,11 +247,11 @@ impl Connection {
         self.data_written.notified().await;
     }
 
-    pub(super) fn get_socket(&self) -> &TcpStream {
+    pub(crate) fn get_socket(&self) -> &TcpStream {
         self.socket.as_ref()
     }
 
-    pub(super) fn read_send_state(&self) -> io::Result<SendState> {
+    pub(crate) fn read_send_state(&self) -> io::Result<SendState> {
         read_send_state(self.socket.as_ref())
     }
 

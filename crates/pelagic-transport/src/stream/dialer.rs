@@ -9,7 +9,7 @@ use pelagic_types::identifiers::PeerId;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::address::Address;
 use super::dial_gate::{AttemptKind, DialPermit};
@@ -22,6 +22,8 @@ use crate::peers::{DialPlan, Direction};
 use crate::session::handshake::{Purpose, Session};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// How long a probe's handshake runs before one with the next address starts beside it.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// After a refusal or this many failures in a row, an attempt is [`AttemptKind::Absent`].
 const ABSENCE_FAILURE_COUNT: u32 = 2;
 /// An attempt without demand waits for a random time in this range per disconnected peer: 4 to 14 s when 400
@@ -203,21 +205,44 @@ pub(crate) async fn open_session(
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    let attempt = address.connect_socket(&context.network);
-    run_handshake(
-        context,
-        address,
-        timeout(context.compute_limits().connect_timeout, attempt).await.map_err(io::Error::from)??,
-        purpose,
-        expected_peer_id,
-        false,
-    )
-    .await
+    let stream = connect_once(context, address).await?;
+    match purpose {
+        Purpose::Probe => run_probe(context, address, stream, expected_peer_id).await,
+        Purpose::Lane(_) => run_handshake(context, address, stream, purpose, expected_peer_id, false).await,
+    }
+}
+
+async fn connect_once(context: &LaneContext, address: &Address) -> io::Result<TcpStream> {
+    timeout(context.compute_limits().connect_timeout, address.connect_socket(&context.network)).await?
+}
+
+/// Runs the handshake of [`Purpose::Probe`] on `stream`. While that is unanswered, it also tries the next address of the
+/// host name, so that a paused sentry neither delays the result nor hides a process (T16).
+pub(crate) async fn run_probe(
+    context: &LaneContext,
+    address: &Address,
+    stream: TcpStream,
+    expected_peer_id: Option<PeerId>,
+) -> Result<Session, TransportError> {
+    let run_on =
+        |stream| Box::pin(run_handshake(context, address, stream, Purpose::Probe, expected_peer_id, false));
+    let ip = context.network.get_remote_address(&stream).map(|remote| remote.ip().to_canonical());
+    let first = run_on(stream);
+    let Some(ip) = ip.filter(|ip| address.has_alternative(*ip)) else { return first.await };
+    let second = async {
+        sleep(PROBE_HEDGE_DELAY).await;
+        address.record_handshake(ip, false);
+        run_on(connect_once(context, address).await?).await
+    };
+    tokio::select! {
+        result = first => result,
+        Ok(session) = second => Ok(session),
+    }
 }
 
 /// Runs the dialer's handshake on `stream`, which leads to `address`. The kernel of a paused sentry still accepts
 /// connections, so the timeout is short if the next attempt can take another route (T16).
-pub(crate) async fn run_handshake(
+async fn run_handshake(
     context: &LaneContext,
     address: &Address,
     stream: TcpStream,

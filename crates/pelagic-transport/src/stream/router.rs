@@ -205,7 +205,7 @@ impl Router {
             Some(certification) => &certification.context.connected_peers,
         };
         if context.stream_peers.count_peers() > context.retained_stream_count
-            && eligible_peers.list_peers().contains(&peer)
+            && eligible_peers.contains_peer(&peer)
         {
             self.suspend_connection(peer, connection);
         }

@@ -13,6 +13,7 @@ struct TestTunnel {
     route_failures: watch::Sender<()>,
     failed: Notify,
     route_count: AtomicUsize,
+    tested_addresses: Mutex<Vec<SocketAddr>>,
 }
 
 impl Tunnel for TestTunnel {
@@ -40,6 +41,10 @@ impl Tunnel for TestTunnel {
         let mut failures = self.route_failures.subscribe();
         self.route_count.fetch_add(1, Ordering::Relaxed);
         Box::pin(async move { failures.changed().await.unwrap_or_default() })
+    }
+
+    fn test_routes(&self, peer_addresses: Vec<SocketAddr>) {
+        *self.tested_addresses.lock() = peer_addresses;
     }
 
     fn wait_for_failure(&self) -> BoxFuture<'_, ()> {
@@ -101,6 +106,28 @@ async fn tunneled_certification_stream_that_is_only_acknowledged_is_closed() {
     assert_eq!(count_streams(&node), 1);
     node.transport.send_message(vec![peer.id], Lane::Certification, [9].into());
     node.run_until(|node| count_streams(node) == 0).await;
+}
+
+#[tokio::test]
+async fn unanswered_probe_causes_a_test_of_the_routes() {
+    let ((mut node, tunnel), mut peer) = (start_hidden_node(), TestNode::start_transport(2));
+    admit_without_route(&mut peer, &node);
+    node.transport.set_peers(vec![(peer.id, peer.address.to_string())]);
+    node.run_until(|_| *tunnel.tested_addresses.lock() == [peer.address]).await;
+}
+
+#[tokio::test]
+async fn own_check_finds_a_duplicate_behind_an_address_that_accepts_and_never_answers() {
+    let [original, mut copy] = [1, 1].map(TestNode::start_transport);
+    let _paused_sentry = TcpListener::bind(("127.0.0.2", original.address.port())).await.unwrap();
+    let resolve_name = |_: &str| Ok([2, 1].map(|byte| ([127, 0, 0, byte], 0).into()).into());
+    let _name = create_with_resolver("own-sentries.test".into(), resolve_name);
+    copy.transport.set_own_address(format!("own-sentries.test:{}", original.address.port()));
+    let monitor = copy.transport.get_monitor();
+    tokio::select! {
+        _ = wait_for_duplicate(monitor) => {}
+        () = monitor.get_own_address().wait_until_checked() => panic!("the copy may dial its peers"),
+    }
 }
 
 #[tokio::test]
