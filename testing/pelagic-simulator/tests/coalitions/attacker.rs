@@ -6,7 +6,8 @@ use std::time::Duration;
 use pelagic_crypto::bls::sign_message;
 use pelagic_dishonest::create_leader_claim;
 use pelagic_protocol::types::identifiers::{Height, InstanceId, View};
-use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Announcement, Message, Outcome, Subject};
+use pelagic_protocol::types::report::Step;
 use pelagic_protocol::types::statement::{Claim, QuorumCertificate, Statement, Ticket, Value, Vote};
 use pelagic_protocol::{Block, Bytes, rank_members};
 
@@ -89,6 +90,7 @@ pub struct Attacker {
     incumbent: Option<(usize, (InstanceId, View))>,
     /// The first view in which a correct member sent a prepare.
     first_election: Option<(InstanceId, View)>,
+    has_lease: bool,
 }
 
 impl Attack {
@@ -166,6 +168,7 @@ impl Attacker {
             views: BTreeMap::new(),
             incumbent: None,
             first_election: None,
+            has_lease: false,
         }
     }
 
@@ -198,6 +201,11 @@ impl Attacker {
     pub fn handle_messages(&mut self, coalition: &mut Coalition, messages: Vec<(usize, Message)>) {
         if self.attack == Attack::SILENT {
             return;
+        }
+        // Only a target gets the signatures of a fork (C1).
+        if !std::mem::replace(&mut self.has_lease, true) {
+            let announcement = Announcement { step: Step::Vote, lease_ms: u32::MAX, lead: None };
+            coalition.broadcast_message(coalition.dishonest[0], Message::Announcement(announcement));
         }
         for (sender, message) in messages {
             if let Message::Agreement(message) = message {

@@ -8,6 +8,7 @@ mod ceremonies;
 mod deadlocks;
 mod deep_pipelines;
 mod epochs;
+mod fork_costs;
 mod forks;
 mod freshness;
 mod fuzz;

@@ -211,14 +211,9 @@ impl PositionState {
         let position = instance.id.get_position();
         let certificate = replica.find_certified(position).cloned().map(VerifiedOutcome::Certificate);
         // Without a fork, a view that expires indicates a queue or a failed source, which has its own timeout.
-        if !self.timeout_values.is_empty() && instance.candidates.len() != 1 {
-            collector.record_fork(context, position);
-        } else if replica.get_signer().get_state(&instance.id).rules.get_view() > View(0)
-            && !is_backlogged(context)
-        {
-            // Others have seen a fork, and no outcome of a later view has a timeout.
-            collector.widen_position(position);
-        }
+        let view = replica.get_signer().get_state(&instance.id).rules.get_view();
+        let has_fork = view > View(0) || instance.candidates.len() != 1;
+        collector.record_view(context, position, view, has_fork && !self.timeout_values.is_empty());
         let random_peers =
             if is_retry { self.start_retry(context, replica, collector, instance) } else { Vec::new() };
 

@@ -37,13 +37,15 @@ pub(super) struct Collection {
     pub outcomes: Outcomes,
     /// Whether this validator sends its signatures to all ranked collectors, and asks each for its outcomes (C7).
     pub is_wide: bool,
-    /// Whether every collector sends its outcomes to every member.
+    /// Whether every collector sends its outcomes to every member, as at a log entry.
     pub is_public: bool,
     /// Whether several lower heights had no outcome when this position opened.
     pub is_queued: bool,
     pub awaited: Option<AwaitedOutcome>,
     /// The newest step that this validator has signed.
     pub signed_step: Option<Step>,
+    /// This validator's view, and whether it signs timeouts of that view, other than those of view 0 with one candidate.
+    pub phase: (View, bool),
     /// What each peer has been sent again at its request (C12).
     pub repetitions: BTreeSet<(PeerId, Repetition)>,
     pub has_reviewed_voters: bool,
@@ -102,10 +104,23 @@ impl Collection {
             is_queued: false,
             awaited: None,
             signed_step: None,
+            phase: (View(0), false),
             repetitions: BTreeSet::new(),
             has_reviewed_voters: false,
             ticket: None,
             next_backup_notice_at: None,
+        }
+    }
+
+    /// Returns whether `subject` belongs to `step`, and to no earlier view than this validator's.
+    pub fn is_current(&self, subject: &Subject, step: Step) -> bool {
+        match subject {
+            Subject::Statement(Statement::Vote(Vote { view, .. }) | Statement::Timeout { view, .. })
+                if *view < self.phase.0 =>
+            {
+                false
+            }
+            _ => subject.get_step() == step,
         }
     }
 

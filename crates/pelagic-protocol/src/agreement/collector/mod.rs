@@ -19,6 +19,7 @@ mod standing;
 mod targets;
 mod timeouts;
 mod trials;
+mod views;
 mod voters;
 
 use std::cmp::Reverse;

@@ -71,7 +71,8 @@ impl Collector {
         collection.is_wide &= collection.is_public || !context.is_lagging();
         let is_standing = self.standing.contains_peer(step, &context.own_peer);
         let is_for_all = std::mem::take(&mut collection.outcomes.is_rescue)
-            || collection.is_public && collection.is_relay(context, &self.standing, step);
+            || (collection.is_public || collection.is_hidden_quorum(&outcome))
+                && collection.is_relay(context, &self.standing, step);
         let mut broadcast = Broadcast::new(AgreementMessage::Outcome { outcome, hint });
         broadcast.is_public = is_for_all;
         // A joiner cannot vote without this certificate, and has no timeout to replace dishonest standing collectors.

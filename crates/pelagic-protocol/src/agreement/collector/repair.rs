@@ -53,7 +53,7 @@ fn get_notice_interval(context: &Context) -> Duration {
 /// Returns which members have sent a signature of `step`, by index, unless they are a quorum.
 fn find_partial_signers(collection: &Collection, step: Step) -> Option<Vec<bool>> {
     let mut has_signed = vec![false; collection.committee.get_size().into()];
-    let groups = collection.pool.iterate_groups().filter(|group| group.subject.get_step() == step);
+    let groups = collection.pool.iterate_groups().filter(|group| collection.is_current(&group.subject, step));
     groups.flat_map(|group| &group.signatures).for_each(|(index, _)| has_signed[usize::from(*index)] = true);
     let signer_count = has_signed.iter().filter(|has_signed| **has_signed).count();
     (signer_count < collection.committee.get_quorum()).then_some(has_signed)

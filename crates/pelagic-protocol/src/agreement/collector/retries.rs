@@ -101,15 +101,6 @@ impl Collector {
         self.collections.entry(position).and_modify(|collection| collection.is_wide = true);
     }
 
-    /// Makes `position` wide and public. Its views have their own timeouts.
-    pub fn record_fork(&mut self, context: &mut Context, position: Position) {
-        if let Some(collection) = self.collections.get_mut(&position) {
-            (collection.is_wide, collection.is_public) = (true, true);
-            collection.awaited.take_if(|awaited| awaited.step == Step::Vote);
-        }
-        self.include_all_members(context, position);
-    }
-
     /// Forgets which outcomes `peer` was sent, and sends it this validator's ticket again. Returns whether this
     /// validator is a target at `position`.
     pub fn handle_reconnection(&mut self, context: &mut Context, position: Position, peer: PeerId) -> bool {

@@ -198,7 +198,7 @@ impl StandingCollectors {
         } else if sources.iter().filter(|source| **source == Source::Everyone).count()
             >= committee.get_weak_quorum()
         {
-            // At forks the members name no source, which says nothing about their collectors.
+            // At wide positions the members name no source, which says nothing about their collectors.
             self.redundant_since[step as usize] = None;
         } else if context.now
             >= *self.redundant_since[step as usize].get_or_insert(context.now) + get_settling_time(context)

@@ -247,7 +247,8 @@ impl Consensus {
         }
         context.report_event(Event::ViewAdvanced { view: view_id.view.0 });
         self.current.is_optimistic = context.now >= stable_proposer.cautious_until;
-        if !self.current.is_optimistic {
+        // A dishonest incumbent can fail view 1 anyway, and a silent one is dropped (V5).
+        if !self.current.is_optimistic && (stable_proposer.peer.is_none() || view_id.view > View(1)) {
             let ticket = signer.create_ticket(&view_id.build_claim(committee));
             let is_proposer = ticket.compute_rank(committee.get_size()) < PROPOSER_COUNT;
             self.current.proposer = is_proposer.then_some(Proposer::Elected(ticket));
@@ -311,6 +312,7 @@ impl Consensus {
                 }
                 (Poll::Ready(None), Some(value)) if view_id.view == View(1) => {
                     signer.cast_vote(instance.id, value);
+                    stable_proposer.set_peer(instance, None, context.now);
                 }
                 _ => {}
             }
