@@ -17,6 +17,8 @@ pub(super) struct Proxy {
     /// The proxy, and until when.
     current: Option<(PeerId, Duration)>,
     changed_at: Duration,
+    /// The position whose first copy has last kept the proxy, when that arrived, and the end that it has replaced.
+    renewal: Option<(Position, Duration, Duration)>,
     /// The position that has timed out, and those of its collectors that would be a better proxy, best first.
     election: Option<(Position, Vec<PeerId>)>,
 }
@@ -42,11 +44,21 @@ impl Proxy {
     /// Records that `sender` has sent a copy of the outcome of `position`.
     pub fn record_copy(&mut self, context: &Context, position: Position, sender: PeerId, is_first: bool) {
         let mut is_chosen = is_first && self.find_peer(context.now) == Some(sender);
+        if let Some((peer, end)) = &mut self.current {
+            // A working source's copy follows at once, and the proxy has then gained nothing.
+            let is_needless = |(other, time, _): &mut (Position, Duration, Duration)| {
+                *other == position
+                    && sender != *peer
+                    && context.now <= *time + context.config.hedging_delay / 8
+            };
+            *end = self.renewal.take_if(is_needless).map_or(*end, |(_, _, previous_end)| previous_end);
+            self.renewal = is_chosen.then_some((position, context.now, *end)).or(self.renewal);
+        }
         if let Some((_, candidates)) = self.election.as_mut().filter(|(other, _)| *other == position)
             && let Some(rank) = candidates.iter().position(|peer| *peer == sender)
         {
             candidates.truncate(rank);
-            (is_chosen, self.changed_at) = (true, context.now);
+            (is_chosen, self.changed_at, self.renewal) = (true, context.now, None);
         }
         if is_chosen {
             self.current =
@@ -78,5 +90,18 @@ mod tests {
             proxy.find_peer(context.now).map_or(0, |peer| peer.0[0])
         });
         assert_eq!(Vec::from_iter(peers), [0, 3, 2, 2, 2, 2, 2, 0]);
+    }
+
+    #[test]
+    fn copy_that_another_follows_at_once_keeps_no_proxy() {
+        for (delay_ms, is_kept) in [(15, false), (16, true)] {
+            let (mut context, mut proxy) = (Fixture::new(4).create_context(0), Proxy::default());
+            proxy.start_election(&context, Position::Height(Height(1)), vec![PeerId([1; 32])]);
+            for (now_ms, height, byte) in [(0, 1, 1), (1000, 2, 1), (1000 + delay_ms, 2, 2)] {
+                context.now = Duration::from_millis(now_ms);
+                proxy.record_copy(&context, Position::Height(Height(height)), PeerId([byte; 32]), byte == 1);
+            }
+            assert_eq!(proxy.find_peer(Duration::from_millis(2500)).is_some(), is_kept);
+        }
     }
 }

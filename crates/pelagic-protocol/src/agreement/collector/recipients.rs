@@ -123,7 +123,8 @@ impl Subscriptions {
         height: Height,
         step: Step,
     ) -> impl Iterator<Item = Source> {
-        // The signatures of a distant member trail by up to a round trip, and its chain node may skip a block.
+        // The signatures of a distant member trail by up to a round trip, which a burst makes any number of heights. Its chain
+        // node may skip a block, and a pause of the chain ends no subscription.
         let lifetime = 4 * context.config.max_round_trip;
         let min_height =
             height - (2 + lifetime.div_duration_f64(context.genesis.schedule.round_interval) as u64);
@@ -132,7 +133,7 @@ impl Subscriptions {
             match members
                 .get(index)
                 .and_then(|steps| steps[step as usize])
-                .filter(|known| known.height >= min_height)
+                .filter(|known| known.height >= min_height || context.now < known.received_at + lifetime)
             {
                 Some(Subscription { sources: Some(sources), .. }) => Source::Members(sources),
                 Some(_) => Source::Everyone,
@@ -195,7 +196,7 @@ mod tests {
     #[test]
     fn keeps_the_sources_of_the_newest_height_for_a_limited_time() {
         let fixture = Fixture::new(4);
-        let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
+        let (mut context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
         let mut subscriptions = Subscriptions::default();
         for (height, member, sources) in [(100, 0, &[2][..]), (99, 0, &[3]), (100, 1, &[]), (50, 2, &[1, 0])]
         {
@@ -208,12 +209,15 @@ mod tests {
                 sources,
             );
         }
-        let list_sources =
-            |step| Vec::from_iter(subscriptions.iterate_sources(&context, committee, Height(101), step));
-        assert_eq!(
-            list_sources(Step::Sign),
-            [Source::Members([2, 2]), Source::Everyone, Source::Unknown, Source::Unknown]
-        );
-        assert_eq!(list_sources(Step::Store), [Source::Unknown; 4]);
+        for (now_ms, trailing_source) in [(999, Source::Members([1, 0])), (1000, Source::Unknown)] {
+            context.now = Duration::from_millis(now_ms);
+            let list_sources =
+                |step| Vec::from_iter(subscriptions.iterate_sources(&context, committee, Height(101), step));
+            assert_eq!(
+                list_sources(Step::Sign),
+                [Source::Members([2, 2]), Source::Everyone, trailing_source, Source::Unknown]
+            );
+            assert_eq!(list_sources(Step::Store), [Source::Unknown; 4]);
+        }
     }
 }

@@ -29,7 +29,7 @@ pub(super) struct StandingCollectors {
     pub trials: Trials,
     voter_selection: VoterSelection,
     next_distance_at: Duration,
-    /// By step, since when this validator's lease has not been needed.
+    /// By step, when this validator's lease was first not needed, since it last was needed without a rival.
     redundant_since: [Option<Duration>; Step::COUNT],
 }
 
@@ -51,6 +51,12 @@ pub(super) fn is_distant(context: &Context, peer: &PeerId) -> bool {
 /// Returns whether `peer` is known to be in this region.
 pub(super) fn is_nearby(context: &Context, peer: &PeerId) -> bool {
     context.find_base_round_trip(peer).is_some() && !is_distant(context, peer)
+}
+
+/// Returns whether a peer can share a collector with this validator. All can in a queue, which every further one lengthens.
+fn build_region_filter(context: &Context) -> impl Fn(&PeerId) -> bool {
+    let is_queued = context.is_lagging() && is_overloaded(context);
+    move |peer| is_queued || !is_distant(context, peer)
 }
 
 /// Returns the mean of the round trips to the nearest `0.9 q` of `voters` and to the nearest 90% of the present members.
@@ -191,9 +197,13 @@ impl StandingCollectors {
             return;
         };
         if self.is_needed(context, step, committee, sources) {
-            self.redundant_since[step as usize] = None;
+            // Two equally fast collectors of one region would otherwise take turns forever.
+            if self.iterate_rivals(context, step).next().is_none() {
+                self.redundant_since[step as usize] = None;
+            }
             if let Some(duration) = own_lease.find_renewal(context.now) {
-                self.announce_lease(context, step, duration);
+                self.insert_lease(context, step, context.own_peer, duration);
+                self.send_announcement(context, step, context.admitted_peers.to_vec());
             }
         } else if sources.iter().filter(|source| **source == Source::Everyone).count()
             >= committee.get_weak_quorum()
@@ -218,26 +228,27 @@ impl StandingCollectors {
         let find_count = |counts: &BTreeMap<u16, usize>, peer: &PeerId| {
             committee.find_index(peer).and_then(|index| counts.get(&index).copied()).unwrap_or(0)
         };
-        // Every further collector lengthens a queue.
-        let is_queued = context.is_lagging() && is_overloaded(context);
-        let is_near = |peer: &PeerId| is_queued || !is_distant(context, peer);
         let (counts, min_count) = (count_subscribers(sources.iter()), sources.len() / MEMBERS_PER_SUBSCRIBER);
-        let max_silence = get_settling_time(context) + context.genesis.schedule.round_interval;
-        let active = self.leases[step as usize]
-            .iterate_leases()
-            .filter(|lease| lease.peer == context.own_peer || context.now < lease.delivered_at + max_silence);
-        let rivals = Vec::from_iter(
-            active
-                .map(|lease| lease.peer)
-                .filter(|peer| is_near(peer) && find_count(&counts, peer) > min_count),
-        );
+        let rivals = self.iterate_rivals(context, step).chain([context.own_peer]);
+        let rivals = Vec::from_iter(rivals.filter(|peer| find_count(&counts, peer) > min_count));
         if rivals.len() < 2 {
             return rivals == [context.own_peer];
         }
+        let is_near = build_region_filter(context);
         let near = committee.iterate_peers().zip(sources).filter(|(peer, _)| is_near(peer));
         let counts = count_subscribers(near.map(|(_, source)| source));
         rivals.into_iter().max_by_key(|peer| (is_leader(peer), find_count(&counts, peer), *peer))
             == Some(context.own_peer)
+    }
+
+    /// Returns the other collectors of `step` in this region that have recently sent an outcome.
+    fn iterate_rivals(&self, context: &Context, step: Step) -> impl Iterator<Item = PeerId> {
+        let max_silence = get_settling_time(context) + context.genesis.schedule.round_interval;
+        let leases = self.leases[step as usize].iterate_leases();
+        let active = leases.filter(move |lease| {
+            lease.peer != context.own_peer && context.now < lease.delivered_at + max_silence
+        });
+        active.map(|lease| lease.peer).filter(build_region_filter(context))
     }
 
     /// Sends `peer` this validator's announcements again.
