@@ -232,7 +232,10 @@ impl Collection {
             let spacing = Duration::from_secs(tallies.as_ref().map_or(0, Vec::len) as u64)
                 / context.pace.get_upload_rate().cost_per_second.max(1);
             let recipients = Vec::from_iter(members.map(|index| self.committee.get_peer(index)));
-            self.repeat_at += spacing * recipients.len() as u32;
+            // A reviewer accepts a replacement only a turn after it got this proposal, which may be last (G2).
+            self.repeat_at += spacing * recipients.len() as u32
+                + context.get_broadcast_duration()
+                + context.config.max_round_trip;
             let message = SegmentMessage::Proposal { segment, manifest, tallies, sharing: self.sharing };
             context.send_spaced(recipients, message, spacing);
         }
