@@ -268,12 +268,13 @@ fn draw_regional_delay(rng: &mut Rng, round_trip: Duration, loss_probability: f6
     delay + draw_duration(rng, MAX_REGIONAL_JITTER)
 }
 
-/// Formats a message for the trace, with 6 digits of each hash and signature.
+/// Formats a message for the trace, with 6 digits of each hash and signature, and the start of each list of bytes.
 pub(crate) fn describe_payload(payload: &[u8]) -> String {
-    let (text, mut digit_count) = (format!("{:?}", Message::decode(payload)), 0);
+    let (text, mut digit_count, mut list_length) = (format!("{:?}", Message::decode(payload)), 0, 0);
     let is_kept = |character: &char| {
         digit_count = if character.is_ascii_hexdigit() { digit_count + 1 } else { 0 };
-        digit_count <= 6
+        list_length = if matches!(character, '0'..='9' | ',' | ' ') { list_length + 1 } else { 0 };
+        digit_count <= 6 && list_length <= 18
     };
-    text.chars().filter(is_kept).take(600).collect()
+    text.chars().filter(is_kept).take(900).collect()
 }

@@ -132,7 +132,8 @@ impl Scenario {
         let transition_latency = simulation.take_latencies().into_iter().max().unwrap_or_default();
         simulation.statistics.get_mut().clear();
         simulation.network.take_peak_usage();
-        await_publication(&mut simulation, warm_up_count + transition_count + height_count);
+        let final_height = simulation.get_final_height().expect("a height was published");
+        await_publication(&mut simulation, final_height + height_count);
 
         let mut latencies = simulation.take_latencies();
         latencies.sort_unstable();

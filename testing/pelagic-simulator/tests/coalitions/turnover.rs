@@ -67,7 +67,10 @@ fn replace_member(simulation: &mut Simulation, epoch: u64, leaver: usize) -> usi
 /// Stops node `leaver`, as `docs/operations.md` prescribes once it has retired.
 #[track_caller]
 fn stop_retired_leaver(simulation: &mut Simulation, leaver: usize) {
-    assert_eq!(simulation.nodes[leaver].get_status().unwrap().state, State::Retired);
+    // It learns of the final height from a poll of a random peer, which may be down.
+    let is_retired =
+        |simulation: &Simulation| simulation.nodes[leaver].get_status().unwrap().state == State::Retired;
+    assert!(simulation.run_until(TIMEOUT, is_retired));
     simulation.crash_node(leaver);
 }
 

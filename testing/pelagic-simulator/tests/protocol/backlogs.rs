@@ -13,8 +13,8 @@ use pelagic_simulator::overload::start_chain;
 use pelagic_simulator::{Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
 
 use crate::support::{
-    create_block, get_agreement, get_subject, get_vote, mark_dishonest, record_traffic, stop_chain_at,
-    submit_to_all, wait_for_height, wait_until,
+    create_block, get_agreement, get_subject, mark_dishonest, record_traffic, stop_chain_at, submit_to_all,
+    wait_for_height, wait_until,
 };
 
 /// Submits `count` blocks above the final one at once.
@@ -48,23 +48,43 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
         regional_loss_probability: Some(0.0),
         ..Parameters::new_fault_free(1)
     });
-    stop_chain_at(&mut simulation, 3);
-    let (_, single_count) = measure_burst(&mut simulation, 1);
     let traffic = record_traffic(&mut simulation, |_| true);
-    let (duration, burst_count) = measure_burst(&mut simulation, 40);
-    let is_late_vote = |(_, message): &(Envelope, Message)| matches!(message, Message::LateVote { .. });
-    let late_vote_count = traffic.take().into_iter().filter(is_late_vote).count() as u64 / 40;
-    println!(
-        "the burst takes {duration:?} and {burst_count} messages per height; one block takes {single_count}"
-    );
-    // Each of the 13 members sends to three collectors per step, and gets one outcome.
-    assert!(
-        duration < LATENCY_LIMIT
-            && burst_count - late_vote_count <= 13 * 3 * 4
-            && 5 * burst_count < 3 * single_count
-    );
+    stop_chain_at(&mut simulation, 3);
+    let [_, (duration, _)] = [1, 40].map(|count| measure_burst(&mut simulation, count));
+    assert!(duration < LATENCY_LIMIT, "{duration:?}");
+    // The lag ends before the last two heights.
+    let (positions, height_count) = (Position::Height(Height(5))..=Position::Height(Height(42)), 38);
+    let (mut collectors, mut signatures) = (BTreeSet::new(), BTreeSet::new());
+    let (mut outcome_count, mut late_vote_count) = (0, 0);
+    for (Envelope { sender, recipient, .. }, message) in traffic.take() {
+        match message {
+            Message::Announcement(Announcement { step, .. }) => drop(collectors.insert((sender, step))),
+            Message::LateVote { height } => late_vote_count += u64::from(height > Height(4)),
+            Message::Agreement(message) if positions.contains(&message.get_position()) => match *message {
+                // Unlike that of a single block, a signature goes only to the standing collectors, and to each once.
+                AgreementMessage::Signature { subject, .. } => {
+                    let (position, step) = (subject.get_position(), subject.get_step());
+                    assert!(collectors.contains(&(recipient, step)), "{subject:?} for {recipient}");
+                    assert!(
+                        signatures.insert((sender, recipient, position, step)),
+                        "{subject:?} is repeated"
+                    );
+                }
+                AgreementMessage::Outcome { .. } => outcome_count += 1,
+                message => panic!("{message:?} is needless"),
+            },
+            _ => {}
+        }
+    }
+    // The collectors of a step send its outcome to each other, and each other member gets one. The four members of the
+    // farthest region sign too late to name a source, so the main one serves them as well (C3).
+    let copy_counts = Step::VALUES.map(|step| {
+        let count = collectors.iter().filter(|(_, other)| *other == step).count();
+        count * (count - 1) + (13 - count) + 4
+    });
+    assert!(outcome_count <= height_count * copy_counts.iter().sum::<usize>(), "{outcome_count} outcomes");
     // Only the four outside the bitmap tell the witness.
-    assert!(late_vote_count <= 4);
+    assert!(late_vote_count <= 40 * 4, "{late_vote_count} late votes");
 }
 
 /// C11: before the first height, the coalition takes every lease of the partial signatures and receipts.
@@ -105,7 +125,8 @@ fn burst_drains_while_silent_collectors_hold_every_lease() {
     assert!(duration < 2 * LATENCY_LIMIT, "{duration:?}");
 }
 
-/// C9: only two members run, so no height gets a vote quorum. The other member votes at eight.
+/// C9: only two members run, so no height gets a vote quorum. The other member votes at eight. If the restarted one had
+/// still reserved the first height, it signs a timeout there instead (S17).
 #[test]
 fn restarted_member_votes_only_at_the_first_height_of_a_backlog() {
     let mut simulation = Simulation::new(Parameters { epoch_length: 1000, ..Parameters::new_fault_free(1) });
@@ -113,14 +134,17 @@ fn restarted_member_votes_only_at_the_first_height_of_a_backlog() {
     simulation.crash_node(0);
     simulation.start_node(0);
     simulation.advance_time(Duration::from_secs(5));
-    [2, 3].into_iter().for_each(|index| simulation.crash_node(index));
+    // The leader's votes would be no messages.
+    let leader = usize::from(simulation.nodes[1].get_status().unwrap().collector_index);
+    let other_index = if leader == 1 { 2 } else { 1 };
+    (1..4).filter(|index| *index != other_index).for_each(|index| simulation.crash_node(index));
     let traffic = record_traffic(&mut simulation, |_| true);
     submit_blocks(&mut simulation, 10);
     simulation.advance_time(Duration::from_secs(1));
     let traffic = traffic.take();
-    let highest_votes = [0, 1].map(|index| {
+    let highest_votes = [0, other_index].map(|index| {
         let sent = traffic.iter().filter(|(envelope, _)| envelope.sender == index);
-        sent.filter_map(|(_, message)| Some(get_vote(message)?.instance.get_position())).max()
+        sent.filter_map(|(_, message)| Some(get_subject(message)?.get_position())).max()
     });
     assert_eq!(highest_votes, [4, 11].map(|height| Some(Position::Height(Height(height)))));
 }
@@ -153,13 +177,17 @@ fn long_round_trips_and_short_rounds_grow_no_backlog() {
             max_backlog: 1000,
             max_latency: round_trip / 2,
             is_synchronous: true,
-            latency_limit: Some(round_trip * 4),
+            latency_limit: Some(round_trip * 6),
             plan: Some(Plan {
                 ordering: MessageOrdering::Slowest,
                 ..Plan::new(Placement::Random, Behavior::Silent, 0)
             }),
             ..Parameters::new_fault_free(1)
         });
+        // C9: the blocks that arrive before the first height is final may wait for it, and each takes three round trips.
+        wait_for_height(&mut simulation, 1 + 3 * round_trip_ms / round_interval_ms);
+        simulation.advance_time(round_trip);
+        simulation.parameters.latency_limit = Some(round_trip * 4);
         wait_for_height(&mut simulation, 80);
         assert!(simulation.take_latencies().len() > 4 * 70);
     }

@@ -53,7 +53,8 @@ fn signers_accept_one_committee_per_height() {
         simulation.submit_block(recipient, block).unwrap();
         let payload = Message::from(Outcome::Quorum(quorum)).encode().into();
         simulation.inject_message(Envelope { sender, recipient, lane: Lane::Certification, payload });
-        simulation.advance_time(Duration::from_millis(20));
+        // The only collector sends its partial signature to others only in a retry.
+        simulation.advance_time(Duration::from_secs(1));
 
         let is_expected_committee = (height > HANDOFF_HEIGHT) == (epoch == 1);
         let is_accepted = traffic

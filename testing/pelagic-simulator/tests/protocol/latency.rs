@@ -206,17 +206,24 @@ fn measure_max_latency(simulation: &mut Simulation, height_count: u64) -> Durati
 #[test]
 fn member_gets_an_outcome_from_few_collectors() {
     let mut simulation = start_regional_network(6);
+    // The first leaders' variants can start trials (C15), whose collectors have resigned by then.
+    wait_for_height(&mut simulation, 20);
     let traffic = record_traffic(&mut simulation, |_| true);
-    wait_for_height(&mut simulation, 14);
-    let mut counts = [0; 22];
+    wait_for_height(&mut simulation, 24);
+    let (mut counts, mut targets) = ([0; 22], BTreeSet::new());
     for (envelope, message) in traffic.borrow().iter() {
-        if let Some(message @ AgreementMessage::Outcome { .. }) = get_agreement(message) {
-            counts[envelope.recipient] += usize::from(message.get_position() == Position::Height(Height(13)));
+        match get_agreement(message).filter(|message| message.get_position() == Position::Height(Height(23)))
+        {
+            Some(AgreementMessage::Outcome { .. }) => counts[envelope.recipient] += 1,
+            Some(_) => drop(targets.insert(envelope.recipient)),
+            None => {}
         }
     }
-    counts.sort_unstable();
-    // Three steps have one source each. The collectors of a step also get each other's copies.
-    assert!(counts[..8].iter().all(|count| *count == 3) && counts[21] <= 7, "{counts:?}");
+    // Three steps have one source each. The targets of a step get the copy of each collector, and the main source also
+    // serves the farthest region, whose signatures are too late to name another.
+    let mut others = (0..22).filter(|index| index % 3 != 2 && !targets.contains(index));
+    assert!(others.clone().count() >= 4 && others.all(|index| counts[index] == 3), "{counts:?}, {targets:?}");
+    assert!(counts.iter().all(|count| *count <= 7), "{counts:?}");
 }
 
 #[test]
@@ -224,7 +231,8 @@ fn sources_that_sign_but_send_no_outcome_cause_one_slow_height() {
     let mut simulation = start_regional_network(8);
     let leader = usize::from(simulation.nodes[0].get_status().unwrap().collector_index);
     // All of the leader's region but one member, whose nearest collectors they are.
-    let victim = (leader % 3..22).step_by(3).rfind(|index| *index != leader).unwrap();
+    let collectors = simulation.nodes[0].get_status().unwrap().collector_indices;
+    let victim = (leader % 3..22).step_by(3).rfind(|index| !collectors.contains(&(*index as u16))).unwrap();
     simulation.set_message_filter(move |envelope| {
         let message = Message::decode(&envelope.payload).unwrap();
         let is_dishonest = envelope.sender % 3 == leader % 3 && envelope.sender != victim;
@@ -268,6 +276,8 @@ fn lose_vote_of_exact_quorum(seed: u64, ordering: MessageOrdering) {
     let plan = Plan::new(Placement::Random, pelagic_dishonest::Behavior::Silent, 0);
     simulation.parameters.plan = Some(Plan { ordering, ..plan });
     simulation.crash_node(3);
+    // Two candidates for an entry of the genesis need a view change.
+    let genesis_count = simulation.get_counter("view_changes");
     let (started_at, height) = (simulation.now, simulation.get_final_height().unwrap());
     simulation.set_message_filter(|envelope| envelope.sender != 0 && envelope.recipient != 0);
     let parent_hash = simulation.get_certified_hash(height).unwrap();
@@ -275,7 +285,12 @@ fn lose_vote_of_exact_quorum(seed: u64, ordering: MessageOrdering) {
     simulation.advance_time(simulation.parameters.config.vote_timeout / 2);
     simulation.set_message_filter(|_| true);
     wait_for_height(&mut simulation, height + 1);
-    assert_eq!(simulation.get_counter("view_changes"), 0, "after {:?}", simulation.now - started_at);
+    assert_eq!(
+        simulation.get_counter("view_changes"),
+        genesis_count,
+        "after {:?}",
+        simulation.now - started_at
+    );
 }
 
 /// With exactly `q` members, a leader needs the votes of the joiners.
@@ -307,11 +322,21 @@ fn joiners_know_the_leader_and_the_standing_collectors_at_their_first_height() {
 /// Each of the four steps of a fork takes 110 ms. A vote quorum that only the leader makes adds 40 ms.
 #[test]
 fn each_region_combines_the_votes_of_an_exact_quorum_at_a_fork() {
-    let parameters =
-        Parameters { committee_size: 13, max_block_jitter: Duration::ZERO, ..Parameters::new_fault_free(0) };
-    let measurement = Scenario::CrashesAndForks.measure_latency(parameters, 16);
-    let tail = Percentiles::from_latencies(measurement.latencies.clone()).tail;
-    assert!((440..500).contains(&tail.as_millis()), "{measurement}");
+    let mut simulation = start_chain(Parameters {
+        committee_size: 13,
+        epoch_length: 1000,
+        max_backlog: 1000,
+        max_block_jitter: Duration::from_millis(1),
+        is_synchronous: true,
+        regional_loss_probability: Some(0.0),
+        ..Parameters::new_fault_free(0)
+    });
+    (9..13).for_each(|index| simulation.crash_node(index));
+    // A region gets a collector of a step only at a height without a fork whose witness it has.
+    simulation.advance_time(Duration::from_secs(15));
+    simulation.parameters.fork_probability = 0.5;
+    let max_latency = measure_max_latency(&mut simulation, 16);
+    assert!((440..500).contains(&max_latency.as_millis()), "{max_latency:?}");
 }
 
 /// The joiners get no final certificate from the usual senders, and no answer to a poll.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pelagic_certificate::ParticipationBody;
 use pelagic_dishonest::Behavior;
+use pelagic_protocol::rank_collectors;
 use pelagic_protocol::types::bytes::Hash;
 use pelagic_protocol::types::message::{AgreementMessage, Message, SegmentMessage, Subject};
 use pelagic_protocol::types::statement::{Statement, contains_index};
@@ -68,7 +69,15 @@ fn member_outside_every_bitmap_scores_100_and_a_late_or_absent_one_scores_0() {
     simulation.crash_node(9);
     let report = wait_for_report(&mut simulation, 0, 1).unwrap();
     assert_eq!(report.scores, [100, 100, 100, 100, 100, 100, 100, 100, 0, 0]);
-    assert_eq!((report.witness_count, count_bitmaps(&simulation, 1, 7)), (9, 0));
+    assert_eq!(count_bitmaps(&simulation, 1, 7), 0);
+    // Each running member has a tally, unless it was the witness of no height, or only of the last ones.
+    let root = simulation.get_committee(1).unwrap().get_root();
+    let count_witnesses = |last_height| {
+        let witnesses = (EPOCH_LENGTH + 1..=last_height).map(|height| rank_collectors(&root, height, 10)[0]);
+        BTreeSet::from_iter(witnesses.filter(|index| *index != 9)).len() as u16
+    };
+    let expected = count_witnesses(2 * EPOCH_LENGTH - 4)..=count_witnesses(2 * EPOCH_LENGTH);
+    assert!(expected.contains(&report.witness_count), "{expected:?}: {report:?}");
 }
 
 #[test]

@@ -153,7 +153,10 @@ fn assert_handoff_despite_damage(is_trigger: fn(&Message) -> bool, damage_blob: 
     });
     let names = list_blobs(&simulation);
     names.iter().for_each(|name| damage_blob(&mut simulation, name));
-    await_handoff(&mut simulation);
+    // A proposer gets no draft, so the trigger may come only in a later handoff.
+    let handoff_count = simulation.get_counter("handoffs") + 1;
+    wait_for_height(&mut simulation, handoff_count * EPOCH_LENGTH + 2);
+    assert_eq!(simulation.get_counter("handoffs"), handoff_count);
     let requested =
         BTreeSet::from_iter(traffic.borrow().iter().filter_map(|(envelope, message)| match message {
             Message::Request(Request::Completion(hash)) if envelope.sender == 0 => {

@@ -1,6 +1,7 @@
 //! Exactly `q` members at 100 ms rounds in three regions, where a failure must not multiply the traffic (C12, C13).
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -84,10 +85,10 @@ fn stalled_signer_causes_few_retries_and_less_than_twice_the_traffic() {
     }
 }
 
+/// A member that has lost an outcome may time out before a distant collector repairs that. Its retry is lost too.
 #[test]
 fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
     let (mut simulation, index) = start_exact_quorum(0);
-    let timeout_count = simulation.get_counter("source_timeouts");
     for (step, loses_outcome) in [
         (Step::Vote, false),
         (Step::Sign, false),
@@ -96,12 +97,16 @@ fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
         (Step::Sign, true),
     ] {
         let height = simulation.get_final_height().unwrap() + 8;
-        let mut paths = BTreeSet::new();
+        let (mut paths, timeout_count) = (BTreeSet::new(), simulation.get_counter("source_timeouts"));
         // Each path loses the first such message.
         simulation.set_message_filter(move |envelope| {
             let message = Message::decode(&envelope.payload).unwrap();
             let Some(message) = get_agreement(&message) else { return true };
             let is_affected = match message {
+                AgreementMessage::Signature { is_retry: true, sources, .. } => {
+                    assert!(loses_outcome && envelope.sender == index && !sources.is_empty(), "{message:?}");
+                    return false;
+                }
                 AgreementMessage::Signature { subject, .. } => {
                     !loses_outcome && envelope.sender == index && subject.get_step() == step
                 }
@@ -120,8 +125,8 @@ fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
         wait_for_height(&mut simulation, height + 8);
         let latency = take_max_latency(&mut simulation);
         assert!(latency < Duration::from_millis(620), "{step:?}, {loses_outcome}: {latency:?}");
+        assert!(simulation.get_counter("source_timeouts") <= timeout_count + u64::from(loses_outcome));
     }
-    assert_eq!(simulation.get_counter("source_timeouts"), timeout_count);
 }
 
 /// The others finalize without it, so each history response gives it another lowest height to retry.
@@ -142,25 +147,31 @@ fn member_that_gets_no_outcome_retries_within_its_budgets() {
     assert!((1..150 * 6).contains(&retry_count.get()), "{} retries in 6 s", retry_count.get());
 }
 
+/// A region that another one serves as fast replaces no collector, so one after another stalls until a lease has ended.
 #[test]
 fn collector_that_was_replaced_during_a_stall_leaves_one_in_its_region() {
     let (mut simulation, _) = start_exact_quorum(1);
     let collectors = list_collectors(&mut simulation);
-    // A renewal then makes each lease outlast the test.
+    // A renewal then makes each lease outlast a stall.
     simulation.advance_time(Duration::from_secs(8));
-    let traffic = record_traffic(&mut simulation, |_| true);
-    let (index, _) = *collectors.iter().find(|(_, step)| *step == Step::Store).unwrap();
     simulation.start_node(QUORUM);
     simulation.advance_time(Duration::from_secs(3));
-    simulation.stall_node(index, Duration::from_secs(2));
-    // The stall, the lifetime of a proxy, and the time until a resignation.
-    simulation.advance_time(Duration::from_secs(8));
-    let has_resignation = traffic.take().iter().any(|(_, message)| {
-        matches!(message, Message::Announcement(Announcement { step: Step::Store, lease_ms: 0, .. }))
+    let mut collectors = Vec::from_iter(collectors);
+    collectors.sort_by_key(|(index, step)| Reverse((*step, index % 3)));
+    let has_resignation = collectors.into_iter().any(|(index, step)| {
+        let traffic = record_traffic(&mut simulation, |_| true);
+        simulation.stall_node(index, Duration::from_secs(2));
+        // The stall, the lifetime of a proxy, and the time until a resignation.
+        simulation.advance_time(Duration::from_secs(8));
+        let has_resignation = traffic.take().iter().any(|(_, message)| {
+            matches!(message, Message::Announcement(Announcement { step: other, lease_ms: 0, .. }) if *other == step)
+        });
+        let later_collectors = list_collectors(&mut simulation);
+        let regions = later_collectors.iter().filter(|(_, other)| *other == step).map(|(index, _)| index % 3);
+        assert_eq!(regions.clone().count(), BTreeSet::from_iter(regions).len(), "{step:?}: {later_collectors:?}");
+        has_resignation
     });
-    let later_collectors = list_collectors(&mut simulation);
-    let count = later_collectors.iter().filter(|(_, step)| *step == Step::Store).count();
-    assert!(has_resignation && count <= 3, "{later_collectors:?}");
+    assert!(has_resignation);
 }
 
 #[test]

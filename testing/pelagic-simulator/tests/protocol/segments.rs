@@ -87,25 +87,35 @@ fn reviewers_serve_each_other_beside_members_that_serve_false_differences() {
     check_seal_from_one_copy(true);
 }
 
-/// If `has_false_differences`, the dishonest members answer each request for a chunk with a difference without parts.
-fn check_seal_from_one_copy(has_false_differences: bool) {
+fn is_proposal(message: &Message) -> bool {
+    matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Proposal { .. }))
+}
+
+/// Returns an unsealed epoch and a correct member whose records of it no other has, if `seed` leaves one.
+fn create_unique_records(seed: u64) -> Option<(Simulation, usize)> {
     let mut simulation = Simulation::new(Parameters {
         committee_size: 10,
         epoch_length: 60,
         max_latency: Duration::from_millis(150),
         faulty_roles: vec![Role::Dishonest(Behavior::EquivocatingCollector); 3],
-        ..Parameters::new_fault_free(1)
+        ..Parameters::new_fault_free(seed)
     });
-    let is_proposal = |message: &Message| matches!(message, Message::Segment(message) if matches!(**message, SegmentMessage::Proposal { .. }));
-    let correct = Vec::from_iter((0..10).filter(|index| simulation.nodes[*index].role == Role::Correct));
-    record_traffic(&mut simulation, move |message| !is_proposal(message));
+    record_traffic(&mut simulation, |message| !is_proposal(message));
     stop_chain_at(&mut simulation, 60);
     let read_records = |index: usize| {
         Vec::from_iter((1..=60).map(|height| simulation.nodes[index].read_certificate(height)))
     };
     let is_unique =
-        |index: &usize| (0..10).filter(|other| read_records(*other) == read_records(*index)).count() == 1;
-    let proposer = correct.iter().copied().find(is_unique).expect("a member has its own variants");
+        |index: usize| (0..10).filter(|other| read_records(*other) == read_records(index)).count() == 1;
+    let index = (0..10).find(|index| simulation.nodes[*index].role == Role::Correct && is_unique(*index))?;
+    Some((simulation, index))
+}
+
+/// If `has_false_differences`, the dishonest members answer each request for a chunk with a difference without parts.
+fn check_seal_from_one_copy(has_false_differences: bool) {
+    let (mut simulation, proposer) =
+        (1..10).find_map(create_unique_records).expect("a member has its own variants");
+    let correct = Vec::from_iter((0..10).filter(|index| simulation.nodes[*index].role == Role::Correct));
     let (mut served_reviewer, (response_sender, false_responses)) = (None, mpsc::channel());
     simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload) {
         Ok(Message::Request(request @ Request::Chunk { .. }))
@@ -263,12 +273,16 @@ fn sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk() {
 #[should_panic(expected = "has changed the bytes")]
 fn start_without_the_highest_record_restores_its_sealed_bytes() {
     let (mut simulation, height) = create_sealed_variants();
-    let expected = simulation.nodes[0].read_certificate(height);
-    simulation.crash_node(0);
-    (height..=height.next_multiple_of(HANDOFF_HEIGHT))
-        .for_each(|height| simulation.corrupt_history_record(0, height));
-    simulation.start_node(0);
-    wait_for_repair(&mut simulation, 0, height, expected);
+    // A member that gets its own variant first keeps the bytes by chance.
+    for index in (0..3).cycle().take(9) {
+        let expected = simulation.nodes[index].read_certificate(height);
+        simulation.crash_node(index);
+        (height..=height.next_multiple_of(HANDOFF_HEIGHT))
+            .for_each(|height| simulation.corrupt_history_record(index, height));
+        simulation.start_node(index);
+        wait_for_repair(&mut simulation, index, height, expected);
+        simulation.advance_time(Duration::from_secs(5));
+    }
 }
 
 #[test]

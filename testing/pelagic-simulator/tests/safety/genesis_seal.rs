@@ -57,9 +57,18 @@ fn running_founder_learns_the_group_key_from_joiners() {
 #[should_panic(expected = "known issue")]
 fn running_founder_joins_after_the_loss_of_every_seal() {
     let (mut simulation, joiners) = replace_founders::<3>();
-    corrupt_seals(&mut simulation, &joiners);
+    destroy_seals(&mut simulation, joiners);
     simulation.crash_node(joiners[0]);
     assert!(wait_for_progress(&mut simulation), "known issue: node {ABSENT} has no anchor");
+}
+
+/// Also restarts the `joiners`, which may still have the seal among their cached responses.
+fn destroy_seals(simulation: &mut Simulation, joiners: [usize; 3]) {
+    corrupt_seals(simulation, &joiners);
+    for joiner in joiners {
+        simulation.crash_node(joiner);
+        simulation.start_node(joiner);
+    }
 }
 
 fn corrupt_seals(simulation: &mut Simulation, indices: &[usize]) {
@@ -71,12 +80,7 @@ fn corrupt_seals(simulation: &mut Simulation, indices: &[usize]) {
 #[test]
 fn founder_asks_for_the_anchor_if_no_peer_has_the_seal_and_joins_with_it() {
     let (mut simulation, joiners) = replace_founders::<3>();
-    corrupt_seals(&mut simulation, &joiners);
-    // A running joiner may still have the seal among its cached responses.
-    for joiner in joiners {
-        simulation.crash_node(joiner);
-        simulation.start_node(joiner);
-    }
+    destroy_seals(&mut simulation, joiners);
     simulation.crash_node(ABSENT);
     simulation.set_message_filter(|_| true);
     simulation.start_node(ABSENT);

@@ -178,6 +178,11 @@ fn participation_counts_a_block_until_one_second_after_its_finality() {
     });
     assert!(missed_counts[0] == 0 && missed_counts[1] > 70, "{missed_counts:?}");
     simulation.advance_time(Duration::from_secs(40));
+    // The participation covers the last 16 heights of which the shuffle has made member 0 the witness.
+    while simulation.list_member_reports(0).members[6].missed_vote_count < 16 {
+        assert!(simulation.now < Duration::from_secs(300), "member 0 counts too few missed votes");
+        simulation.advance_time(Duration::from_secs(5));
+    }
     let members = simulation.list_member_reports(0).members;
     let participation = Vec::from_iter(members.iter().map(|member| member.participation.unwrap()));
     assert_eq!(participation, [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 0.0]);

@@ -351,6 +351,8 @@ fn joiner_awaits_the_ceremony_of_an_open_that_it_may_have_applied() {
 #[test]
 fn endorser_of_an_abandoned_open_moves_the_head() {
     let mut simulation = create_simulation();
+    // A height that is still reserved at the crash would stay open too, since the chain has stopped (S17).
+    simulation.advance_time(simulation.genesis.schedule.round_interval);
     simulation.set_message_filter(|envelope| {
         !matches!(
             Message::decode(&envelope.payload),

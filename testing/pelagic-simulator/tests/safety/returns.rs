@@ -46,7 +46,12 @@ fn retire_member(lagging_height: u64, deletes_data: bool) -> Simulation {
 
 fn stop_after_retirement(simulation: &mut Simulation, deletes_data: bool) {
     stop_chain_at(simulation, FINAL_HEIGHT);
-    assert_eq!(simulation.nodes[RESTARTED].get_status().unwrap().state, State::Retired);
+    // It learns of the final height from a poll of a random peer, which may be `LAGGING`.
+    let is_retired =
+        |simulation: &Simulation| simulation.nodes[RESTARTED].get_status().unwrap().state == State::Retired;
+    assert!(simulation.run_until(TIMEOUT, is_retired));
+    // The erasure of its secrets follows.
+    simulation.advance_time(Duration::from_secs(1));
     simulation.crash_node(RESTARTED);
     if deletes_data {
         simulation.wipe_disk(RESTARTED);
