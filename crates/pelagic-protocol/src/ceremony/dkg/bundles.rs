@@ -31,6 +31,15 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(15);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The scrub covers this many bytes of bundles per second at most, on average.
 const MAX_SCRUB_RATE: u32 = 500_000;
+/// One of its jobs covers at most about this many bytes. The reads bypass the page cache, and so delay the journal.
+const MAX_SLICE_SIZE: usize = 2_000_000;
+
+/// The bundles whose receiver is `index` modulo `count`.
+#[derive(Clone, Copy)]
+struct Slice {
+    index: usize,
+    count: usize,
+}
 
 /// A bundle of the sharing `root` that has no intact copy here.
 struct MissingBundle {
@@ -42,8 +51,8 @@ struct MissingBundle {
 /// What a sweep has found on the disk.
 pub(crate) struct SweptBundles {
     files: Vec<EndorsementFile>,
-    /// `None` if the sweep has read no bundle.
-    missing: Option<Vec<MissingBundle>>,
+    /// The bundles that the sweep has read, if any, and the missing ones among them.
+    missing: Option<(Slice, Vec<MissingBundle>)>,
 }
 
 /// Each change of this causes a sweep.
@@ -63,12 +72,14 @@ pub(super) struct Bundles {
     recovered_head: Option<LogPosition>,
     /// The live sharings of those ceremonies.
     endorsable_roots: Vec<Hash>,
-    /// The `recovered_roots` of the last finished sweep that has read the bundles.
+    /// The `recovered_roots` of the last finished sweep that has read all bundles.
     verified_roots: Vec<Hash>,
     recovery_deadline: Option<Duration>,
     swept_scope: Option<SweepScope>,
     is_sweeping: bool,
     verify_at: Duration,
+    /// How many slices have been read.
+    slice_count: usize,
     /// The sharings of which a sweep has found a file, which may be missing now.
     endorsed_roots: BTreeSet<Hash>,
     /// Those that the last sweep found, and that are not known to be obsolete.
@@ -77,15 +88,29 @@ pub(super) struct Bundles {
     rotate_at: Duration,
 }
 
-/// Returns the time between two scrubs of the bundles of `live`, which bypass the page cache.
-fn compute_scrub_interval(live: &[SharingWithOpen]) -> Duration {
+/// Returns the number of slices in a scrub of the bundles of `live`, and the time between two of them.
+fn plan_scrub(live: &[SharingWithOpen]) -> (usize, Duration) {
     let transcripts = live.iter().filter_map(|sharing| sharing.get_sharing().get_transcript());
     let sizes = transcripts.map(|transcript| {
         let bundle_size =
             compute_bundle_size(Format::V2, transcript.dealings.len() / transcript.bundle_digests.len());
         ObjectId::iterate_bundles(transcript).count() * bundle_size
     });
-    SCRUB_INTERVAL.max(Duration::from_secs(sizes.sum::<usize>() as u64) / MAX_SCRUB_RATE)
+    divide_scrub(sizes.sum())
+}
+
+/// Like [`plan_scrub`], for `size` bytes of bundles.
+fn divide_scrub(size: usize) -> (usize, Duration) {
+    let slice_count = size.div_ceil(MAX_SLICE_SIZE).max(1);
+    (slice_count, SCRUB_INTERVAL.max(Duration::from_secs(size as u64) / MAX_SCRUB_RATE) / slice_count as u32)
+}
+
+impl Slice {
+    const WHOLE: Self = Self { index: 0, count: 1 };
+
+    fn contains_receiver(self, receiver: u16) -> bool {
+        usize::from(receiver) % self.count == self.index
+    }
 }
 
 impl MissingBundle {
@@ -106,8 +131,10 @@ impl MissingBundle {
 impl Bundles {
     pub fn handle_swept(&mut self, SweptBundles { files, missing }: SweptBundles) {
         (self.files, self.is_sweeping) = (files, false);
-        if let Some(missing) = missing {
-            self.missing = missing;
+        let Some((slice, missing)) = missing else { return };
+        self.missing.retain(|bundle| !slice.contains_receiver(bundle.receiver));
+        self.missing.extend(missing);
+        if slice.count == 1 {
             self.verified_roots =
                 self.swept_scope.iter().flat_map(|scope| scope.recovered_roots.clone()).collect();
         }
@@ -167,14 +194,19 @@ impl Bundles {
         // Reading every bundle is expensive, so a new log entry alone does not cause it.
         let previous_scope = self.swept_scope.replace(scope.clone());
         // After a change, the sweep follows the pending writes of endorsement files. A scrub delays no ceremony.
-        let queue =
-            if previous_scope.as_ref() == Some(&scope) { JobQueue::Storage } else { JobQueue::Arithmetic };
-        let is_verification_due = is_scrub_due
-            || scope.is_deletion_allowed
-            || previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);
-        if is_verification_due {
-            self.verify_at = context.now + compute_scrub_interval(live);
-        }
+        let has_changed = previous_scope.as_ref() != Some(&scope);
+        let queue = if has_changed { JobQueue::Arithmetic } else { JobQueue::Storage };
+        let needs_all =
+            previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);
+        let slice = (is_scrub_due || scope.is_deletion_allowed || needs_all).then(|| {
+            let (count, interval) = plan_scrub(live);
+            (self.verify_at, self.slice_count) = (context.now + interval, self.slice_count + 1);
+            if needs_all { Slice::WHOLE } else { Slice { index: self.slice_count % count, count } }
+        });
+        let is_deletion_due =
+            scope.is_deletion_allowed && (has_changed || slice.is_some_and(|slice| slice.index == 0));
+        let lacks_others = slice
+            .is_some_and(|slice| self.missing.iter().any(|bundle| !slice.contains_receiver(bundle.receiver)));
         self.endorsed_roots.retain(|root| scope.live_roots.contains(root));
         self.endorsed_roots.extend(self.files.iter().map(|file| file.root));
         let held_roots = Vec::from_iter(self.endorsed_roots.iter().chain(&scope.recovered_roots).copied());
@@ -188,11 +220,14 @@ impl Bundles {
         self.is_sweeping = true;
         context.spawn_job(queue, move |store| {
             let files = EndorsementFile::list_files(store)?;
-            let missing = is_verification_due
-                .then(|| {
-                    sweep_bundles(store, &files, &live, &held_roots, scope.is_deletion_allowed, copy_count)
-                })
-                .transpose()?;
+            let mut missing = None;
+            if let Some(slice) = slice {
+                let bundles = verify_bundles(store, &files, &live, &held_roots, slice, copy_count)?;
+                if is_deletion_due {
+                    delete_obsolete_bundles(store, &live, lacks_others || !bundles.is_empty())?;
+                }
+                missing = Some((slice, bundles));
+            }
             Ok(CeremonyResult::BundlesSwept(SweptBundles { files, missing }))
         });
     }
@@ -230,18 +265,17 @@ impl Bundles {
     }
 }
 
-/// Restores the copies of the bundles of each sharing of `live` that is in `files` or `held_roots`, and returns the
-/// bundles that have no intact one. If `is_deletion_allowed`, it deletes the blobs of the bundles of sharings outside `live`.
-fn sweep_bundles(
+/// Restores the copies of the bundles in `slice` of each sharing of `live` that is in `files` or `held_roots`, and
+/// returns those that have no intact one.
+fn verify_bundles(
     store: &dyn Store,
     files: &[EndorsementFile],
     live: &[(Hash, Arc<Sharing>)],
     held_roots: &[Hash],
-    is_deletion_allowed: bool,
+    slice: Slice,
     copy_count: usize,
 ) -> io::Result<Vec<MissingBundle>> {
-    let (mut obsolete_names, mut missing) =
-        (BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?), Vec::new());
+    let mut missing = Vec::new();
     for (root, sharing) in live {
         let files: Vec<_> = files.iter().filter(|file| file.root == *root).collect();
         let is_holder = !files.is_empty() || held_roots.contains(root);
@@ -249,24 +283,38 @@ fn sweep_bundles(
             .iter()
             .filter_map(|file| file.read_index(store).transpose())
             .collect::<io::Result<Vec<_>>>()?;
-        for (receiver, id) in sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles) {
+        let bundles = sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles);
+        for (receiver, id) in bundles.filter(|(receiver, _)| slice.contains_receiver(*receiver)) {
             // K12: an intact index shows which parts this validator has skipped.
             let is_skipped = !indices.is_empty() && !indices.iter().any(|index| index.contains_object(&id));
             if is_holder && !is_skipped && !restore_copies(store, id, &indices, copy_count)? {
                 missing.push(MissingBundle { root: *root, receiver, id });
             }
-            let name = id.get_blob_name();
-            obsolete_names.remove(&name);
-            obsolete_names.remove(&format_copy_name(&name));
-            if let Some(file) = BundleFile::read_from(store, &name)? {
-                obsolete_names.remove(&file.common_blob_name);
-            }
         }
     }
-    // A common part may belong to a bundle that is being downloaded.
-    obsolete_names.retain(|name| is_deletion_allowed && (missing.is_empty() || !is_common_name(name)));
-    obsolete_names.iter().try_for_each(|name| store.delete_blob(name))?;
     Ok(missing)
+}
+
+/// Deletes the blobs of the bundles of sharings outside `live`. While a bundle `is_missing`, a common part may belong to
+/// its download.
+fn delete_obsolete_bundles(
+    store: &dyn Store,
+    live: &[(Hash, Arc<Sharing>)],
+    is_missing: bool,
+) -> io::Result<()> {
+    let mut obsolete_names = BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?);
+    let transcripts = live.iter().filter_map(|(_, sharing)| sharing.get_transcript());
+    for (_, id) in transcripts.flat_map(ObjectId::iterate_bundles) {
+        let name = id.get_blob_name();
+        obsolete_names.remove(&format_copy_name(&name));
+        if obsolete_names.remove(&name)
+            && let Some(file) = BundleFile::read_from(store, &name)?
+        {
+            obsolete_names.remove(&file.common_blob_name);
+        }
+    }
+    obsolete_names.retain(|name| !is_missing || !is_common_name(name));
+    obsolete_names.iter().try_for_each(|name| store.delete_blob(name))
 }
 
 /// Writes blobs until those and `files` have `copy_count` intact copies of the bundle `id`, which is 1 or 2. Returns
@@ -291,4 +339,31 @@ fn restore_copies(
         store.write_blob(&copy_name, &bundle.into_bytes())?;
     }
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scrub_of_a_large_sharing_is_spread_over_its_interval() {
+        let plans = [0, 2_000_000, 10_000_000, 58_000_000].map(divide_scrub);
+        assert_eq!(
+            plans.map(|(count, interval)| (count, interval.as_secs())),
+            [(1, 20), (1, 20), (5, 4), (29, 4)]
+        );
+    }
+
+    #[test]
+    fn slice_replaces_only_its_own_missing_bundles() {
+        let create_missing = |receiver| MissingBundle {
+            root: Hash::ZERO,
+            receiver,
+            id: ObjectId::Bundle { ceremony_hash: Hash::ZERO, receiver, digest: Hash::ZERO },
+        };
+        let mut bundles = Bundles { missing: [3, 4].map(create_missing).into(), ..Bundles::default() };
+        let missing = Some((Slice { index: 1, count: 3 }, vec![create_missing(7)]));
+        bundles.handle_swept(SweptBundles { files: Vec::new(), missing });
+        assert_eq!(Vec::from_iter(bundles.missing.iter().map(|bundle| bundle.receiver)), [3, 7]);
+    }
 }
