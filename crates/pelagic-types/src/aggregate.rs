@@ -8,6 +8,7 @@ use pelagic_dkg::{CeremonyError, Dealing};
 use super::bytes::{Bytes, Hash};
 use super::completion::CeremonyParameters;
 use super::entry::{CompleteDealing, ReceiverKey};
+use super::report::CeremonyKind;
 use super::sharing::{SharingRecord, Transcript};
 use super::statement::{Claim, build_bitmap};
 
@@ -66,11 +67,16 @@ impl Aggregate {
 
 impl CeremonyParameters {
     /// Returns the first `q` dealers that are receivers too, if every receiver has registered. The aggregated check
-    /// needs those members anyway.
+    /// needs those members anyway. A refresh omits the members that ask for it, since they may have no share to deal.
     pub fn list_aggregated_dealers(&self) -> Option<Vec<u16>> {
-        let is_staying = |dealer: &u16| self.receivers.find_index(&self.dealers.get_peer(*dealer)).is_some();
+        let is_refresh = self.open.header.kind == CeremonyKind::Refresh;
+        let requesters = Vec::from_iter(self.open.iterate_requesters().filter(|_| is_refresh));
+        let is_eligible = |dealer: &u16| {
+            let receiver = self.receivers.find_index(&self.dealers.get_peer(*dealer));
+            receiver.is_some_and(|index| requesters.binary_search(&index).is_err())
+        };
         let dealers =
-            Vec::from_iter((0..self.dealers.get_size()).filter(is_staying).take(self.dealers.get_quorum()));
+            Vec::from_iter((0..self.dealers.get_size()).filter(is_eligible).take(self.dealers.get_quorum()));
         let has_all_keys = self.open.keys.iter().all(|key| matches!(key, ReceiverKey::Fresh(_)));
         (has_all_keys && dealers.len() == self.dealers.get_quorum()).then_some(dealers)
     }

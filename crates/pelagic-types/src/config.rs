@@ -41,8 +41,6 @@ pub struct Config {
 
     /// How many phase windows each phase of the genesis waits. It has no deadline, and members may be starting or busy.
     pub genesis_window_count: u32,
-    /// A refresh waits this long per member after the first request, to serve members that lost their disks together.
-    pub refresh_delay_per_member: Duration,
     /// The least time from a refresh to the next; at most four phase windows.
     pub refresh_gap: Duration,
     /// How long a refresh waits for the remaining registrations, and acknowledgements; at most a phase window.
@@ -123,7 +121,6 @@ impl Config {
             proposal_delay: scale_round_trip(94),
 
             genesis_window_count: 4,
-            refresh_delay_per_member: Duration::from_millis(15),
             refresh_gap: Duration::from_secs(15),
             refresh_window: scale_round_trip(4000),
             refresh_grace_period: Duration::from_secs(60),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Context, Environment, Outbox};
 use crate::io::{Effect, Event};
+use crate::pacing::QueueingDelays;
 
 /// A [`Context`] that can also change the environment, emit any effect and drain the outbox.
 pub(crate) struct RootContext(Context);
@@ -51,10 +52,13 @@ impl RootContext {
     /// Adapts the pace to the current queueing delay.
     pub fn update_pace_limit(&mut self) {
         let (queueing_delay, throttled_at) = (self.get_queueing_delay(), self.pace.get_throttled_time());
-        let quartile_delay = self.compute_quartile_delay();
+        let delays = QueueingDelays {
+            median: queueing_delay,
+            quartile: self.compute_quartile_delay(),
+            shared: self.compute_shared_delay(),
+        };
         let Environment { pace, now, config, .. } = self.get_environment_mut();
-        pace.record_delay(*now, queueing_delay, config.target_queueing_delay);
-        pace.record_quartile_delay(quartile_delay, config.target_queueing_delay);
+        pace.record_delays(*now, delays, config.target_queueing_delay);
         match (throttled_at, self.pace.get_throttled_time()) {
             (None, Some(_)) => self.0.report_event(Event::Throttled { queueing_delay }),
             (Some(time), None) => self.0.report_event(Event::ThrottlingEnded { duration: self.0.now - time }),

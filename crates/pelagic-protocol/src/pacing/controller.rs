@@ -24,6 +24,17 @@ const INITIAL_FLIGHT_SIZE: f64 = 3000.0;
 const MIN_INITIAL_MULTIPLE: f64 = 4.0;
 const MAX_INITIAL_RATE: f64 = 1.4e6;
 
+/// What the probes show.
+#[derive(Clone, Copy)]
+pub(super) struct Signal {
+    /// The median queueing delay divided by its target.
+    pub delay_ratio: f64,
+    /// Whether a delay that `f` peers cannot fake exceeds the target too.
+    pub is_confirmed: bool,
+    /// Up to this rate, the delay is not attributed to the downloads.
+    pub protected_rate: f64,
+}
+
 /// Its rates are in bytes per second.
 pub(super) struct CongestionController {
     /// It does not depend on the plan, since a nearer deadline adds no capacity.
@@ -67,21 +78,9 @@ impl CongestionController {
         self.demand = demand;
     }
 
-    /// Records that the cause of the current decreases is a real queue. The ceremony then stays below its rate, or
-    /// else at `min_rate`.
-    pub fn confirm_queue(&mut self, min_rate: f64) {
-        if let Some(rate) = self.congesting_rate {
-            self.held_rate = MIN_HELD_RATE.max(min_rate).max(rate * HELD_FRACTION);
-        }
-    }
-
     pub fn limit_rate(&self, planned_rate: f64) -> f64 {
         let rate = planned_rate.max(self.min_rate).min(self.rate_limit);
         if self.demand == Demand::Ceremony { rate.min(self.tested_rate) } else { rate }
-    }
-
-    pub fn is_braking(&self, planned_rate: f64) -> bool {
-        self.rate_limit < planned_rate
     }
 
     pub fn is_at_minimum(&self) -> bool {
@@ -92,8 +91,20 @@ impl CongestionController {
         self.throttled_at
     }
 
-    /// `delay_ratio` is the queueing delay divided by its target.
-    pub fn record_delay(&mut self, now: Duration, planned_rate: f64, delay_ratio: f64) {
+    /// After a confirmed queue, a ceremony stays below the rate that caused it. A delay that is not confirmed shows a host
+    /// that stalls, whose earlier queues a lower rate would not have prevented.
+    pub fn record_signal(&mut self, now: Duration, planned_rate: f64, signal: Signal) {
+        let Signal { delay_ratio, is_confirmed, protected_rate } = signal;
+        let is_protected = self.limit_rate(planned_rate) < protected_rate;
+        self.update_limit(now, planned_rate, if is_protected { 0.0 } else { delay_ratio }, protected_rate);
+        if let Some(rate) = self.congesting_rate.filter(|_| is_confirmed && !is_protected) {
+            self.held_rate = MIN_HELD_RATE.max(protected_rate).max(rate * HELD_FRACTION);
+        } else if delay_ratio > 1.0 && !is_confirmed {
+            self.held_rate = self.held_rate.max(protected_rate);
+        }
+    }
+
+    fn update_limit(&mut self, now: Duration, planned_rate: f64, delay_ratio: f64, protected_rate: f64) {
         if now < self.update_at {
             return;
         }
@@ -104,8 +115,8 @@ impl CongestionController {
         }
         let rate_limit = if delay_ratio > 1.0 {
             self.was_congested_by_ceremony |= self.demand == Demand::Ceremony;
-            self.limit_rate(planned_rate)
-                * delay_ratio.sqrt().recip().clamp(DECREASE_RANGE.0, DECREASE_RANGE.1)
+            let factor = delay_ratio.sqrt().recip().clamp(DECREASE_RANGE.0, DECREASE_RANGE.1);
+            protected_rate.max(self.limit_rate(planned_rate) * factor)
         } else if self.was_congested_by_ceremony
             && self.demand == Demand::Idle
             && self.rate_limit >= MIN_HELD_RATE
@@ -137,6 +148,16 @@ impl CongestionController {
 mod tests {
     use super::*;
 
+    impl CongestionController {
+        fn record_delay(&mut self, now: Duration, planned_rate: f64, delay_ratio: f64) {
+            self.record_signal(
+                now,
+                planned_rate,
+                Signal { delay_ratio, is_confirmed: false, protected_rate: 0.0 },
+            );
+        }
+    }
+
     #[test]
     fn decreases_once_per_interval_and_recovers_to_the_planned_rate() {
         let mut controller = CongestionController::new(50.0);
@@ -155,10 +176,8 @@ mod tests {
         let rates = [false, true].map(|is_confirmed| {
             let mut controller = CongestionController::new(2e3);
             controller.set_demand(Demand::Ceremony);
-            (0..2).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 4.0));
-            if is_confirmed {
-                controller.confirm_queue(0.0);
-            }
+            let signal = Signal { delay_ratio: 4.0, is_confirmed, protected_rate: 0.0 };
+            (0..2).for_each(|step| controller.record_signal(UPDATE_INTERVAL * step, 1e6, signal));
             (2..20).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 0.0));
             controller.limit_rate(1e6) as u32 / 100_000
         });
@@ -169,9 +188,12 @@ mod tests {
     fn unconfirmed_decrease_does_not_undo_the_slow_increase() {
         let mut controller = CongestionController::new(2e3);
         controller.set_demand(Demand::Ceremony);
-        controller.record_delay(Duration::ZERO, 2e5, 4.0);
-        controller.confirm_queue(0.0);
-        // Finality lags for a moment every 10 s.
+        controller.record_signal(
+            Duration::ZERO,
+            2e5,
+            Signal { delay_ratio: 4.0, is_confirmed: true, protected_rate: 0.0 },
+        );
+        // Dishonest peers form the median for a moment every 10 s.
         for step in 1..400 {
             controller.record_delay(UPDATE_INTERVAL * step, 1e6, if step % 20 == 0 { 4.0 } else { 0.0 });
         }

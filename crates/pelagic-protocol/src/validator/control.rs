@@ -60,7 +60,8 @@ impl Validator {
         let ControlState { log, objects, .. } = replica.borrow_control_state();
         let lacks_bundles = self.ceremonies.fetch_bundles(context, log, objects, peers);
         objects.fetch_absent(context, downloader, claimants);
-        update_pace(context, &mut self.planner, describe_progress(replica, lacks_bundles), downloader);
+        let progress = describe_progress(replica, &mut self.ceremonies, lacks_bundles);
+        update_pace(context, &mut self.planner, progress, downloader);
         downloader.set_banned_peers(peers.list_banned_peers(context.now));
         downloader.start_transfers(context);
         self.server.evict_idle(context.now);

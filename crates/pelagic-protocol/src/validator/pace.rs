@@ -2,17 +2,23 @@
 
 use pelagic_types::identifiers::Height;
 
+use crate::ceremony::dkg::Ceremonies;
 use crate::context::RootContext;
 use crate::pacing::{ChainProgress, Planner};
 use crate::replica::Replica;
 use crate::sync::Downloader;
 
-pub(super) fn describe_progress(replica: &Replica, lacks_bundles: bool) -> ChainProgress {
+pub(super) fn describe_progress(
+    replica: &Replica,
+    ceremonies: &mut Ceremonies,
+    lacks_bundles: bool,
+) -> ChainProgress {
     let (log, ledger, blocks) = (replica.get_log(), replica.get_ledger(), replica.get_blocks());
     let open = log.get_running().map(|running| &running.open);
     ChainProgress {
         log: log.get_head().log,
         running_ceremony: open.map(|open| open.header.kind),
+        is_refresh_light: ceremonies.is_refresh_light(),
         is_backfilling: lacks_bundles || ledger.get_highest_missing().is_some(),
         missing_height_count: ledger.count_missing(),
         missing_recent_count: ledger.count_missing_recent(),

@@ -126,6 +126,41 @@ fn receivers_that_lose_power_after_acknowledging_derive_their_shares() {
     assert_eq!((count_outcomes(&simulation), simulation.get_counter("refreshes")), ([2, 0], 0));
 }
 
+/// Returns a chain without handoffs, once the wiped members 0 and 3 have their shares, and its traffic since their start.
+fn refresh_two_members(filter: fn(&Message) -> bool) -> (Simulation, Traffic) {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 43_200, ..create_parameters(7) });
+    wait_for_height(&mut simulation, 2);
+    let members = simulation.list_members(&simulation.genesis.committee);
+    let traffic = record_traffic(&mut simulation, filter);
+    for index in [members[0], members[3]] {
+        simulation.wipe_disk(index);
+        simulation.start_node(index);
+    }
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes.iter().all(|node| node.get_status().is_some_and(|status| status.has_share))
+    });
+    assert_eq!(simulation.get_counter("refreshes"), 1);
+    (simulation, traffic)
+}
+
+#[test]
+fn refresh_aggregates_the_dealings_of_the_members_that_have_a_share() {
+    let (simulation, traffic) = refresh_two_members(|_| true);
+    assert_eq!(count_outcomes(&simulation), [2, 0]);
+    let (aggregator, root) = find_step(&traffic, |step| step.root).unwrap();
+    let store = simulation.nodes[aggregator].get_store();
+    let sharing = Sharing::read_from(store, root, Origin::OwnStore).ok().unwrap();
+    let dealers = sharing.get_transcript().unwrap().dealings.iter().map(|named| named.dealer);
+    assert_eq!(Vec::from_iter(dealers), [1, 2, 4, 5, 6]);
+}
+
+#[test]
+fn refresh_falls_back_if_the_aggregator_is_silent() {
+    let (simulation, _) =
+        refresh_two_members(|message| get_step(message).is_none_or(|step| step.root.is_none()));
+    assert_eq!(count_outcomes(&simulation), [1, 7]);
+}
+
 #[test]
 fn handoff_falls_back_if_any_step_is_withheld() {
     let selectors: [fn(&AggregationStep) -> bool; 4] = [

@@ -38,6 +38,8 @@ use crate::sync::{Download, Downloader};
 
 /// A handoff spends at most its remaining lead over this, and this time, before it falls back.
 const HANDOFF_LIMITS: (u32, Duration) = (5, Duration::from_secs(150));
+/// A member awaits a refresh, so that spends at most the least time. It makes no attempt below that time over this.
+const MIN_REFRESH_DIVISOR: u32 = 2;
 /// The genesis has no deadline, and spends this multiple of the least time.
 const GENESIS_MULTIPLE: u32 = 4;
 /// The least time is `aggregation_delay`, and as much again for each this many members.
@@ -82,8 +84,8 @@ pub(super) struct Aggregation {
     sum: Option<(Bytes<48>, bool)>,
 }
 
-/// Returns the time after which the ceremony falls back, or `None` if its lead cannot spare enough for an attempt. A
-/// handoff spends only what its Open, which was due at `due_at`, has left of its waits. So P8's bound does not grow.
+/// Returns the time after which the ceremony falls back, or `None` if it cannot spare enough for an attempt. A reshare
+/// spends only what its Open, which was due at `due_at`, has left of its waits. So P8's bound does not grow.
 fn compute_timeout(
     context: &Context,
     parameters: &CeremonyParameters,
@@ -97,9 +99,14 @@ fn compute_timeout(
     let Some(epoch) = header.ceremony.log.get_epoch() else {
         return Some(compute_window(context, header).max(min_timeout * GENESIS_MULTIPLE));
     };
+    let open_delay = due_at.map_or(Duration::ZERO, |time| time.compute_elapsed(context, next_height));
+    if header.kind == CeremonyKind::Refresh {
+        let max_delay = compute_max_open_delay(compute_window(context, header)).max(min_timeout);
+        return Some(max_delay.saturating_sub(open_delay).min(min_timeout))
+            .filter(|timeout| *timeout >= min_timeout / MIN_REFRESH_DIVISOR);
+    }
     let height_count = (schedule.compute_deadlines(epoch).carry_over - next_height.0).0;
     let remaining = schedule.round_interval.saturating_mul(u32::try_from(height_count).unwrap_or(u32::MAX));
-    let open_delay = due_at.map_or(Duration::ZERO, |time| time.compute_elapsed(context, next_height));
     let unused_delay = compute_max_open_delay(schedule.phase_window).saturating_sub(open_delay);
     Some(unused_delay.min(remaining / HANDOFF_LIMITS.0))
         .filter(|timeout| *timeout >= min_timeout)
@@ -107,15 +114,14 @@ fn compute_timeout(
 }
 
 impl Aggregation {
-    /// Returns `None` if the ceremony does not aggregate. A refresh does not, since a member awaits its share.
+    /// Returns `None` if the ceremony does not aggregate.
     pub fn new(
         context: &Context,
         parameters: Arc<CeremonyParameters>,
         has_archive: bool,
         due_at: Option<Timestamp>,
     ) -> Option<Self> {
-        let is_worthwhile = parameters.open.header.kind != CeremonyKind::Refresh
-            && parameters.receivers.get_size() >= context.config.min_aggregated_committee_size;
+        let is_worthwhile = parameters.receivers.get_size() >= context.config.min_aggregated_committee_size;
         let dealers = parameters.list_aggregated_dealers().filter(|_| is_worthwhile)?;
         let offset = usize::from(u16::from_be_bytes([parameters.open_hash.0[0], parameters.open_hash.0[1]]));
         let aggregator = parameters.dealers.get_peer(dealers[offset % dealers.len()]);

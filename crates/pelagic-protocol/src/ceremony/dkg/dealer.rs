@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Dealing, DealingExcerpt};
@@ -26,12 +25,6 @@ use crate::io::{CeremonyStep, Event};
 
 /// Holds this dealer's newest completion. K10 confirms only the first one that a dealer announces.
 const COMPLETION_BLOB_NAME: &str = "own-completion";
-/// The time per peer over which a dealing is announced.
-const DEALING_SPACING: Duration = Duration::from_millis(15);
-/// That takes at most this many phase windows.
-const MAX_DEALING_WINDOW_COUNT: u32 = 3;
-/// It applies while at most one in this many receivers is absent.
-const MEMBERS_PER_ABSENT_RECEIVER: usize = 16;
 
 enum Phase {
     /// The share or seed to deal is not durable yet.
@@ -164,8 +157,7 @@ impl Dealer {
         if let Some(aggregator) = aggregator {
             return self.announce_excerpts(context, aggregator);
         }
-        let spacing = self.compute_dealing_spacing(context, absent.len());
-        self.announce_progress(context, items, absent, spacing);
+        self.announce_progress(context, items, absent);
     }
 
     pub fn handle_completed(
@@ -183,7 +175,7 @@ impl Dealer {
                 context.report_event(Event::CeremonyStep(CeremonyStep::Completed { absent_count }));
                 self.phase = Phase::Complete(Box::new(self.describe_completion(own)));
                 items.set_completion(completion.get_name().completion_hash, Some(completion));
-                self.announce_progress(context, items, absent, Duration::ZERO);
+                self.announce_progress(context, items, absent);
             }
             Err(invalid_senders) => {
                 self.phase = Phase::Gathering(dealing.clone());
@@ -259,18 +251,6 @@ impl Dealer {
         }
     }
 
-    /// K2: all dealings at once would delay heights. The lead has time to spread them, unless it needs that time for
-    /// the encryptions to `absent_count` receivers.
-    fn compute_dealing_spacing(&self, context: &Context, absent_count: usize) -> Duration {
-        let member_count = self.parameters.receivers.get_size();
-        if self.parameters.open.header.kind == CeremonyKind::Genesis
-            || absent_count * MEMBERS_PER_ABSENT_RECEIVER > member_count.into()
-        {
-            return Duration::ZERO;
-        }
-        DEALING_SPACING.min(context.get_phase_window() * MAX_DEALING_WINDOW_COUNT / member_count.into())
-    }
-
     /// K11: the `aggregator` learns of the dealing at once, since everyone waits for its downloads.
     fn announce_excerpts(&self, context: &mut Context, aggregator: PeerId) {
         let build_message = |peer: PeerId| {
@@ -286,18 +266,12 @@ impl Dealer {
     }
 
     /// The `absent` receivers get the announcement once they send anything (K9).
-    fn announce_progress(
-        &self,
-        context: &mut Context,
-        items: &mut ItemStore,
-        absent: &BTreeSet<PeerId>,
-        spacing: Duration,
-    ) {
+    fn announce_progress(&self, context: &mut Context, items: &mut ItemStore, absent: &BTreeSet<PeerId>) {
         let announcement = self.build_announcement();
         let Contribution { dealing, completion, completion_size, .. } = announcement;
         items.handle_announcement(self.index, Announcement { dealing, completion, completion_size });
         let recipients =
             Vec::from_iter(context.admitted_peers.iter().copied().filter(|peer| !absent.contains(peer)));
-        context.send_spaced(recipients, announcement, spacing);
+        context.send_spaced(recipients, announcement, context.pace.get_spacing());
     }
 }

@@ -133,14 +133,20 @@ impl KeyHolders {
         let delay = match self.round {
             None => Duration::ZERO,
             Some(0) if has_new_holders => Duration::ZERO,
-            Some(_) if has_new_holders => context.get_repeat_interval() + context.get_broadcast_duration(),
+            Some(_) if has_new_holders => {
+                context.get_repeat_interval() + context.get_spaced_broadcast_duration()
+            }
             Some(_) => interval,
         };
         if context.poll_deadline(Timer::Control, self.invited_at + delay) {
             let round = self.round.unwrap_or(0) + u32::from(has_new_holders);
             (self.round, self.invited_at) = (Some(round), context.now);
             let recipients = BTreeSet::from_iter(recipients.filter(|peer| *peer != context.own_peer));
-            context.send_paced(recipients, CeremonyMessage::Invitation { holder, round });
+            context.send_spaced(
+                recipients,
+                CeremonyMessage::Invitation { holder, round },
+                context.pace.get_spacing(),
+            );
         }
         false
     }

@@ -75,6 +75,7 @@ pub(crate) struct Ceremonies {
     is_head_abandoned: bool,
     /// Whether the peers' answers show that an earlier process may have signed or registered at the head (S15).
     is_head_unsettled: bool,
+    is_registering_for_refresh: bool,
 }
 
 impl Ceremonies {
@@ -88,6 +89,7 @@ impl Ceremonies {
             awaited_head: None,
             is_head_unsettled: false,
             is_head_abandoned: false,
+            is_registering_for_refresh: false,
         }
     }
 
@@ -212,6 +214,12 @@ impl Ceremonies {
         })
     }
 
+    /// Returns whether a refresh is in a phase in which few members download: its registrations, or its aggregated check.
+    pub fn is_refresh_light(&mut self) -> bool {
+        self.is_registering_for_refresh
+            || self.participation.get_running_session().is_some_and(|session| session.is_aggregated_refresh())
+    }
+
     /// Records whether readiness still awaits a decision at the head of the log (K6).
     pub fn record_head_state(&mut self, is_settled: bool) {
         self.is_head_unsettled = !is_settled;
@@ -301,6 +309,10 @@ impl Ceremonies {
         if demand == KeyDemand::None && (is_invited || signer.has_lost_registration(log.get_head())) {
             demand = KeyDemand::Receiver;
         }
+        self.is_registering_for_refresh = (is_due
+            || demand == KeyDemand::Refresh
+            || (demand == KeyDemand::Receiver && !is_registration_open))
+            && plan.as_ref().is_some_and(|plan| plan.header.kind == CeremonyKind::Refresh);
         // S10 erases each key for a position that precedes a final sharing.
         if !is_log_behind {
             let roster = log.get_roster().filter(|_| is_registration_open).map(Arc::as_ref);

@@ -38,7 +38,6 @@ pub(super) struct Registry {
     /// Whether the own registration needs `q` members with a key.
     pub needs_key_holders: bool,
     pub key_holders: KeyHolders,
-    refresh_requested_at: Option<Duration>,
     /// Opens when a quorum of the receivers of this Open has registered.
     window: Option<(OpenHeader, Window)>,
     /// Since when this Open can be proposed. Its window may have closed long before.
@@ -127,9 +126,10 @@ impl Registry {
 
     pub fn repeat_registration(&self, context: &mut Context, recipients: impl IntoIterator<Item = PeerId>) {
         if let Some(registration) = self.own.clone() {
-            context.send_paced(
+            context.send_spaced(
                 recipients,
                 CeremonyMessage::Registration { position: self.position, registration },
+                context.pace.get_spacing(),
             );
         }
     }
@@ -198,15 +198,9 @@ impl Registry {
                 Ok(CeremonyResult::RegistrationsVerified(position, owners.into_iter().zip(results).collect()))
             });
         }
-        if plan.is_due([]) {
-            return true;
-        }
         let requests =
             self.verified.iter().filter(|(_, (verified, _))| verified.get_registration().needs_share);
-        let is_requested = plan.is_due(requests.filter_map(|(owner, _)| plan.receivers.find_index(owner)));
-        self.refresh_requested_at = is_requested.then(|| self.refresh_requested_at.unwrap_or(context.now));
-        let delay = context.config.refresh_delay_per_member * plan.receivers.get_size().into();
-        self.refresh_requested_at.is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
+        plan.is_due(requests.filter_map(|(owner, _)| plan.receivers.find_index(owner)))
     }
 
     /// K1: meets `demand` with a durable key, which it sends to `members`. Until `q` of them have a key too, it
@@ -226,8 +220,9 @@ impl Registry {
             self.key_holders.confirm_key(context, self.position, is_member, is_inviting);
         }
         let needs_share = demand == KeyDemand::Refresh;
-        let interval =
-            context.get_phase_window() + context.get_repeat_interval() + context.get_broadcast_duration();
+        let interval = context.get_phase_window()
+            + context.get_repeat_interval()
+            + context.get_spaced_broadcast_duration();
         if self.own.as_ref().is_some_and(|own| own.needs_share >= needs_share) {
             // Nobody asks for a request that it has missed.
             if needs_share && context.poll_interval(Timer::Control, &mut self.repeat_at, interval) {
@@ -266,7 +261,8 @@ impl Registry {
             plan.receivers.iterate_peers().filter(|peer| !self.verified.contains_key(peer)).collect();
         let (arrived_count, missing_count) =
             (plan.receivers.get_members().len() - missing.len(), missing.len());
-        let (request, interval) = (Request::Registration(self.position), context.get_repeat_interval());
+        let request = Request::Registration(self.position);
+        let interval = context.get_repeat_interval().max(context.get_spaced_broadcast_duration() / 2);
         let missing = MissingSenders { present: missing, absent: Vec::new() };
         // Until the own registration, the invitations ask for the same.
         if self.own.is_some() || !self.needs_key_holders {

@@ -105,7 +105,7 @@ impl DealerSelection {
     }
 
     fn poll_close(&mut self, context: &mut Context, complete_count: usize, dealt_count: usize) -> bool {
-        let duration = context.config.completion_grace_period + context.get_broadcast_duration();
+        let duration = context.config.completion_grace_period + context.get_spaced_broadcast_duration();
         let close_at = *self.close_at.get_or_insert(context.now + duration.min(context.get_phase_window()));
         complete_count == dealt_count || context.poll_deadline(Timer::Control, close_at)
     }

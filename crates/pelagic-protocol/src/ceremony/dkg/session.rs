@@ -13,7 +13,7 @@ use pelagic_types::evidence::Offense;
 use pelagic_types::identifiers::{CeremonyId, Height, PeerId};
 use pelagic_types::message::{AggregationStep, Contribution, Request};
 use pelagic_types::misbehavior::Misbehavior;
-use pelagic_types::report::{DealingStatus, Phase};
+use pelagic_types::report::{CeremonyKind, DealingStatus, Phase};
 
 use super::aggregation::Aggregation;
 use super::board::{Board, Evidence};
@@ -120,6 +120,10 @@ impl Session {
 
     pub fn get_id(&self) -> CeremonyId {
         self.parameters.get_id()
+    }
+
+    pub fn is_aggregated_refresh(&self) -> bool {
+        self.aggregation.is_some() && self.parameters.open.header.kind == CeremonyKind::Refresh
     }
 
     pub fn has_archive(&self) -> bool {
@@ -344,7 +348,7 @@ impl Session {
             return;
         }
         let (request, missing) = (Request::Contribution(self.get_id()), self.list_missing_senders(context));
-        let interval = context.get_repeat_interval() + context.get_broadcast_duration();
+        let interval = context.get_repeat_interval() + context.get_spaced_broadcast_duration();
         self.overdue.require_messages(context, downloader, request, missing, interval);
     }
 

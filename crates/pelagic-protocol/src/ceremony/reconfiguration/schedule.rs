@@ -14,10 +14,13 @@ use pelagic_types::statement::{Statement, Value};
 use super::log::ControlLog;
 use super::refreshes::{LONG_GAP_MULTIPLE, RefreshHistory};
 use crate::context::Context;
+use crate::pacing::compute_max_spacing;
 use crate::timer::Timer;
 
 /// For how many phase windows before the lead the receivers of a known roster register: enough for K8's growth.
 const EARLY_WINDOW_COUNT: u32 = 4;
+/// They start at least this many phase windows, and this many messages to all, before the lead (K1).
+const MIN_EARLY_COUNTS: (u32, u32) = (2, 3);
 
 /// The gap between two refreshes has at most this many phase windows, so that it fits into a short epoch.
 const MAX_GAP_WINDOW_COUNT: u32 = 4;
@@ -180,8 +183,11 @@ pub(crate) fn is_registration_open(log: &ControlLog, schedule: &Schedule, next_h
     log.get_running().is_none_or(|running| running.open.header.kind == CeremonyKind::Refresh)
         && log.get_head().log.get_epoch().is_some_and(|epoch| {
             let lead_start = schedule.compute_deadlines(epoch).supplied_roster;
+            let size = log.get_current_epoch().committee.get_size();
+            let min_duration = schedule.phase_window * MIN_EARLY_COUNTS.0
+                + compute_max_spacing(size) * u32::from(size) * MIN_EARLY_COUNTS.1;
             schedule.compute_duration(lead_start.0.saturating_sub(next_height.0))
-                <= schedule.phase_window * EARLY_WINDOW_COUNT
+                <= min_duration.max(schedule.phase_window * EARLY_WINDOW_COUNT)
         })
 }
 
