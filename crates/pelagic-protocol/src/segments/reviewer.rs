@@ -47,6 +47,8 @@ struct Review {
     request: ReviewRequest,
     /// Whether the proposer awaits a signature.
     is_requested: bool,
+    /// Whether this validator has answered that the report omits tallies.
+    has_omission: bool,
     protected_until: Duration,
     /// Absent until the review becomes active.
     transfer: Option<Transfer>,
@@ -97,6 +99,7 @@ impl Reviewer {
         self.reviews.push_back(Review {
             request,
             is_requested: true,
+            has_omission: false,
             protected_until: now + turn_duration,
             transfer,
             report: ReportState::Unchecked,
@@ -124,10 +127,13 @@ impl Reviewer {
         }
     }
 
+    /// One that omits tallies does not count, or it could delay every other proposal until the report timeout (G4).
     pub fn has_foreign_proposal(&self, context: &Context, segment: u64) -> bool {
-        self.reviews
-            .iter()
-            .any(|review| review.get_segment() == segment && review.request.proposer != context.own_peer)
+        self.reviews.iter().any(|review| {
+            review.get_segment() == segment
+                && review.request.proposer != context.own_peer
+                && !review.has_omission
+        })
     }
 
     pub fn remove_segment(&mut self, segment: u64) {
@@ -235,7 +241,7 @@ impl Review {
                 return;
             };
             if !omitted.is_empty() {
-                self.is_requested = false;
+                (self.is_requested, self.has_omission) = (false, true);
                 let message =
                     SegmentMessage::OmittedTallies { epoch: report.get_body().epoch, tallies: omitted };
                 return context.send_message([proposer], message);
