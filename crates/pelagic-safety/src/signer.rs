@@ -5,6 +5,7 @@ mod manifests;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use pelagic_certificate::Certificate;
@@ -868,10 +869,19 @@ impl Signer {
             return Some(erasure);
         }
         let retention = Retention::new(epochs, sharings);
-        self.acknowledged.retain(|(ceremony, _), _| {
-            !self.checkpoint.excludes_ceremony(*ceremony)
-                || (!retention.is_ceremony_obsolete(*ceremony) && !self.keys.has_share_of(*ceremony))
-        });
+        let mut next = self.acknowledged.keys().next().copied();
+        while let Some((ceremony, _)) = next {
+            if self.checkpoint.excludes_ceremony(ceremony)
+                && (retention.is_ceremony_obsolete(ceremony) || self.keys.has_share_of(ceremony))
+            {
+                self.acknowledged.retain(|(other, _), _| *other != ceremony);
+            }
+            next = self
+                .acknowledged
+                .range((Excluded((ceremony, u16::MAX)), Unbounded))
+                .next()
+                .map(|(key, _)| *key);
+        }
         self.keys.take_obsolete(&retention)
     }
 

@@ -11,7 +11,7 @@ use pelagic_types::entry::CompleteDealing;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Request;
 
-use super::item_store::{ItemStatus, ItemStore};
+use super::item_store::{ItemStatus, ItemStore, NameStatus};
 use super::parts::Parts;
 use super::verifier::{Proofs, Verifier};
 use crate::ceremony::reconfiguration::Preparation;
@@ -96,15 +96,11 @@ impl Board {
         is_required: impl Fn(u16) -> bool,
     ) {
         self.is_downloading_dealings = false;
-        for (dealer, announcement) in
-            self.items.iterate_announcements().filter(|(dealer, _)| is_required(*dealer))
+        for (dealer, hash) in self.items.iterate_missing_dealings().filter(|(dealer, _)| is_required(*dealer))
         {
-            if let Some(request) = announcement.dealing.map(Request::Dealing)
-                && self.items.get_status(&request) == ItemStatus::Missing
-            {
-                self.is_downloading_dealings |=
-                    self.require_from_dealer(context, downloader, dealer, request) == Progress::Pending;
-            }
+            self.is_downloading_dealings |=
+                self.require_from_dealer(context, downloader, dealer, Request::Dealing(hash))
+                    == Progress::Pending;
         }
     }
 
@@ -131,8 +127,9 @@ impl Board {
 
     /// Returns whether the own selection may include `named`: it is verified, or its completion may be skipped.
     pub fn is_obtained(&self, named: &CompleteDealing) -> bool {
-        self.items.find_complete(named).is_some()
-            || (self.is_presumed(named) && self.items.find_announced_dealing(named.dealer).is_some())
+        let status = self.items.get_name_status(named);
+        status.is_complete
+            || (self.is_presumed(named, status) && self.items.find_announced_dealing(named.dealer).is_some())
     }
 
     /// Returns the digests of this `part` of `names`, once they are derived from the completions here.
@@ -167,12 +164,15 @@ impl Board {
         if self.is_obtained(&named) {
             return false;
         }
-        if self.items.is_name_invalid(&named) {
+        let status = self.items.get_name_status(&named);
+        if status.is_invalid {
             return true;
         }
-        self.selected.push(named);
-        list_requests(&named, self.is_presumed(&named))
-            .map(|(dealer, request)| self.require_from_dealer(context, downloader, dealer, request))
+        self.selected.extend((status.completion != ItemStatus::Missing).then_some(named));
+        list_requests(&named, self.is_presumed(&named, status))
+            .zip([status.dealing, status.completion])
+            .filter(|(_, status)| *status == ItemStatus::Missing)
+            .map(|((dealer, request), _)| self.require_from_dealer(context, downloader, dealer, request))
             .max()
             > Some(Progress::Pending)
     }
@@ -207,7 +207,7 @@ impl Board {
         proposer: Option<u16>,
     ) -> Preparation<Evidence> {
         let accused = complaints.iter().map(|complaint| (complaint.dealer, Bytes(complaint.dealing_hash)));
-        if names.iter().any(|named| self.items.is_name_invalid(named))
+        if names.iter().any(|named| self.items.get_name_status(named).is_invalid)
             || accused.clone().any(|(dealer, hash)| self.items.is_dealing_invalid(dealer, &hash))
         {
             return Preparation::Invalid;
@@ -243,10 +243,10 @@ impl Board {
     }
 
     /// Returns whether the own selection needs none either. One that came with its announcement costs no download.
-    fn is_presumed(&self, named: &CompleteDealing) -> bool {
+    fn is_presumed(&self, named: &CompleteDealing, status: NameStatus) -> bool {
         self.is_skipped(named)
             && self.parts.as_ref().is_some_and(|parts| !parts.requires_all)
-            && self.items.get_status(&Request::Completion(named.completion_hash)) == ItemStatus::Missing
+            && status.completion == ItemStatus::Missing
     }
 
     /// Charges each item to its dealer if that has announced it and serves it, and otherwise to `proposer`, for whom at
@@ -268,7 +268,8 @@ impl Board {
                 announcement.completion.map(Request::Completion),
             ];
             let is_charged_to_dealer = announced.contains(&Some(request))
-                && self.require_from_dealer(context, downloader, dealer, request) == Progress::Pending;
+                && (status != ItemStatus::Missing
+                    || self.require_from_dealer(context, downloader, dealer, request) == Progress::Pending);
             if status != ItemStatus::Verified && !is_charged_to_dealer && credit > 0 {
                 credit -= 1;
                 if status == ItemStatus::Missing {
@@ -282,6 +283,7 @@ impl Board {
         }
     }
 
+    /// Requires the missing item of `request` from the `dealer` that has announced it.
     fn require_from_dealer(
         &self,
         context: &Context,
@@ -289,9 +291,6 @@ impl Board {
         dealer: u16,
         request: Request,
     ) -> Progress {
-        if self.items.get_status(&request) != ItemStatus::Missing {
-            return Progress::Pending;
-        }
         let peer = self.items.get_parameters().dealers.get_peer(dealer);
         let mut download = Download::from_announcement(context, request, peer);
         if let (Request::Completion(_), Some(size)) =

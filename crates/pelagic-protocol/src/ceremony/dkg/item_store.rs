@@ -1,4 +1,7 @@
 //! The dealings and completions of one ceremony, by hash, and what each dealer has announced.
+//!
+//! Each control pass asks about every dealer's items, several times. So each change updates a summary of the dealers that
+//! have announced the item, and those questions need neither a lookup by hash nor the item.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use pelagic_types::misbehavior::Misbehavior;
 /// Beyond this many items per member, those that no announcement or current draft names are dropped.
 const MAX_ITEMS_PER_MEMBER: usize = 3;
 
-/// Every pass looks up each item. The fixed seed keeps the order of iteration repeatable.
+/// The fixed seed keeps the order of iteration repeatable.
 type Items<Unverified, T> = HashMap<Hash, Item<Unverified, T>, FixedState>;
 
 enum Item<Unverified, T> {
@@ -25,8 +28,9 @@ enum Item<Unverified, T> {
     Invalid,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub(super) enum ItemStatus {
+    #[default]
     Missing,
     Unverified,
     /// It has a verdict.
@@ -40,10 +44,35 @@ pub(super) struct Announcement {
     pub completion_size: Option<u32>,
 }
 
+/// What is known about the items of a [`CompleteDealing`].
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct NameStatus {
+    pub dealing: ItemStatus,
+    pub completion: ItemStatus,
+    /// Whether [`ItemStore::find_complete`] succeeds.
+    pub is_complete: bool,
+    /// Whether that is known never to succeed.
+    pub is_invalid: bool,
+}
+
+/// What a dealer has announced, and what the store has of that.
+#[derive(Default, Clone)]
+struct DealerSummary {
+    announcement: Announcement,
+    /// The announced dealing, if it is valid.
+    dealing: Option<Arc<Dealing>>,
+    /// Only its `dealing` is set until both items are announced.
+    status: NameStatus,
+}
+
 pub(super) struct ItemStore {
     parameters: Arc<CeremonyParameters>,
     /// By dealer.
-    announcements: Vec<Announcement>,
+    summaries: Vec<DealerSummary>,
+    /// Each announced hash with its dealer. Dishonest dealers can announce the hashes of others.
+    announcers: BTreeSet<(Hash, u16)>,
+    /// How many `summaries` have a `dealing`.
+    dealing_count: usize,
     /// By dealer. Unlike an announcement, an entry is never replaced.
     first_completions: Vec<Option<Hash>>,
     dealings: Items<Arc<Vec<u8>>, Arc<Dealing>>,
@@ -71,7 +100,9 @@ impl<Unverified, T> Item<Unverified, T> {
 impl ItemStore {
     pub fn new(parameters: Arc<CeremonyParameters>) -> Self {
         Self {
-            announcements: vec![Announcement::default(); parameters.dealers.get_size().into()],
+            summaries: vec![DealerSummary::default(); parameters.dealers.get_size().into()],
+            announcers: BTreeSet::new(),
+            dealing_count: 0,
             first_completions: vec![None; parameters.dealers.get_size().into()],
             parameters,
             dealings: Items::default(),
@@ -87,12 +118,21 @@ impl ItemStore {
     pub fn handle_announcement(&mut self, dealer: u16, announcement: Announcement) {
         let first = &mut self.first_completions[usize::from(dealer)];
         *first = first.or(announcement.completion);
-        let known = &mut self.announcements[usize::from(dealer)];
+        let known = &mut self.summaries[usize::from(dealer)].announcement;
+        let previous = *known;
         known.dealing = known.dealing.or(announcement.dealing);
         if announcement.completion.is_some()
             && !known.completion.is_some_and(|hash| self.completions.contains_key(&hash))
         {
             *known = Announcement { dealing: known.dealing, ..announcement };
+        }
+        if (known.dealing, known.completion) != (previous.dealing, previous.completion) {
+            if let Some(hash) = previous.completion {
+                self.announcers.remove(&(hash, dealer));
+            }
+            self.announcers
+                .extend(known.dealing.into_iter().chain(known.completion).map(|hash| (hash, dealer)));
+            self.update_summary(dealer);
         }
     }
 
@@ -103,12 +143,14 @@ impl ItemStore {
             Request::Dealing(hash) if compute_sha256(&payload) == hash.0 => {
                 let is_oversized = payload.len() > self.parameters.dealing_size;
                 self.dealings.entry(hash).or_insert(Item::new(Arc::new(payload), is_oversized));
+                self.update_announcers(hash);
             }
             Request::Completion(hash) => {
                 let is_oversized = payload.len() > self.parameters.max_completion_size;
                 let completion = HashedCompletion::decode(&payload)?;
                 if completion.get_hash() == hash {
                     self.completions.entry(hash).or_insert(Item::new(completion, is_oversized));
+                    self.update_announcers(hash);
                 }
             }
             _ => {}
@@ -119,15 +161,18 @@ impl ItemStore {
     /// Records a verdict, which is `None` for an invalid dealing.
     pub fn set_dealing(&mut self, hash: Hash, verdict: Option<Arc<Dealing>>) {
         self.dealings.insert(hash, verdict.map_or(Item::Invalid, Item::Valid));
+        self.update_announcers(hash);
     }
 
     /// Records a verdict, which is `None` for an invalid completion.
     pub fn set_completion(&mut self, hash: Hash, verdict: Option<CheckedCompletion>) {
         self.completions.insert(hash, verdict.map_or(Item::Invalid, Item::Valid));
+        self.update_announcers(hash);
     }
 
     pub fn remove_completion(&mut self, hash: &Hash) {
         self.completions.remove(hash);
+        self.update_announcers(*hash);
     }
 
     pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
@@ -153,7 +198,7 @@ impl ItemStore {
     }
 
     pub fn get_announcement(&self, dealer: u16) -> Announcement {
-        self.announcements.get(usize::from(dealer)).copied().unwrap_or_default()
+        self.summaries.get(usize::from(dealer)).map(|summary| summary.announcement).unwrap_or_default()
     }
 
     pub fn get_first_completions(&self) -> &[Option<Hash>] {
@@ -162,7 +207,14 @@ impl ItemStore {
 
     /// Returns each dealer with what it has announced.
     pub fn iterate_announcements(&self) -> impl Iterator<Item = (u16, &Announcement)> {
-        (0..).zip(&self.announcements)
+        (0..).zip(self.summaries.iter().map(|summary| &summary.announcement))
+    }
+
+    /// Returns each dealer whose announced dealing is missing, with that hash.
+    pub fn iterate_missing_dealings(&self) -> impl Iterator<Item = (u16, Hash)> {
+        let missing =
+            (0..).zip(&self.summaries).filter(|(_, summary)| summary.status.dealing == ItemStatus::Missing);
+        missing.filter_map(|(dealer, summary)| Some((dealer, summary.announcement.dealing?)))
     }
 
     /// Returns the dealing and the completion that `dealer` has announced, if it has both.
@@ -177,8 +229,23 @@ impl ItemStore {
 
     /// Returns the valid dealing that `dealer` has announced.
     pub fn find_announced_dealing(&self, dealer: u16) -> Option<&Arc<Dealing>> {
-        self.find_dealing(&self.get_announcement(dealer).dealing?)
-            .filter(|dealing| dealing.get_dealer() == dealer)
+        self.summaries.get(usize::from(dealer))?.dealing.as_ref()
+    }
+
+    /// Returns for how many dealers [`Self::find_announced_dealing`] succeeds.
+    pub fn count_announced_dealings(&self) -> usize {
+        self.dealing_count
+    }
+
+    pub fn get_name_status(&self, named: &CompleteDealing) -> NameStatus {
+        match self.summaries.get(usize::from(named.dealer)) {
+            Some(DealerSummary {
+                announcement: Announcement { dealing: Some(dealing), completion: Some(completion), .. },
+                status,
+                ..
+            }) if (dealing, completion) == (&named.dealing_hash, &named.completion_hash) => *status,
+            _ => self.compute_name_status(named),
+        }
     }
 
     /// Returns the items that `named` names, if they are valid and belong together.
@@ -198,8 +265,7 @@ impl ItemStore {
         }
     }
 
-    /// Returns whether [`Self::find_complete`] is known never to succeed for `named`.
-    pub fn is_name_invalid(&self, named: &CompleteDealing) -> bool {
+    fn is_name_invalid(&self, named: &CompleteDealing) -> bool {
         self.is_dealing_invalid(named.dealer, &named.dealing_hash)
             || match self.completions.get(&named.completion_hash) {
                 Some(Item::Unverified(completion)) => completion.dealing_hash != named.dealing_hash,
@@ -219,12 +285,40 @@ impl ItemStore {
 
     /// Bounds the memory of the items that neither a dealer has announced nor `used` names.
     pub fn evict_unused(&mut self, used: impl Iterator<Item = Hash>) {
-        if self.dealings.len() + self.completions.len() > MAX_ITEMS_PER_MEMBER * self.announcements.len() {
-            let announced = self.announcements.iter().flat_map(|known| [known.dealing, known.completion]);
-            let used: BTreeSet<Hash> = announced.flatten().chain(used).collect();
+        if self.dealings.len() + self.completions.len() > MAX_ITEMS_PER_MEMBER * self.summaries.len() {
+            let used: BTreeSet<Hash> = self.announcers.iter().map(|(hash, _)| *hash).chain(used).collect();
             self.dealings.retain(|hash, _| used.contains(hash));
             self.completions.retain(|hash, _| used.contains(hash));
         }
+    }
+
+    fn compute_name_status(&self, named: &CompleteDealing) -> NameStatus {
+        NameStatus {
+            dealing: self.get_status(&Request::Dealing(named.dealing_hash)),
+            completion: self.get_status(&Request::Completion(named.completion_hash)),
+            is_complete: self.find_complete(named).is_some(),
+            is_invalid: self.is_name_invalid(named),
+        }
+    }
+
+    fn update_announcers(&mut self, hash: Hash) {
+        let announcers = self.announcers.range((hash, 0)..=(hash, u16::MAX));
+        for (_, dealer) in Vec::from_iter(announcers.copied()) {
+            self.update_summary(dealer);
+        }
+    }
+
+    fn update_summary(&mut self, dealer: u16) {
+        let Some(hash) = self.get_announcement(dealer).dealing else { return };
+        let dealing = self.find_dealing(&hash).filter(|dealing| dealing.get_dealer() == dealer).cloned();
+        let status = match self.find_announced_name(dealer) {
+            Some(named) => self.compute_name_status(&named),
+            None => NameStatus { dealing: self.get_status(&Request::Dealing(hash)), ..NameStatus::default() },
+        };
+        let summary = &mut self.summaries[usize::from(dealer)];
+        self.dealing_count =
+            self.dealing_count + usize::from(dealing.is_some()) - usize::from(summary.dealing.is_some());
+        (summary.dealing, summary.status) = (dealing, status);
     }
 }
 
@@ -244,6 +338,31 @@ mod tests {
         ceremony.deliver_items(&second);
         ceremony.announce_items(&third, true);
         assert_eq!(ceremony.board.items.find_announced_name(1), Some(second.name));
+    }
+
+    #[test]
+    fn summaries_follow_each_change_of_an_item_that_two_dealers_announce() {
+        let mut ceremony = TestCeremony::new(4);
+        let [replaced, mut items] = [(); 2].map(|()| ceremony.create_items(1, true));
+        let name = items.name;
+        let assert_summaries = |store: &ItemStore, expected_count| {
+            for named in [1, 2].map(|dealer| store.find_announced_name(dealer).unwrap()) {
+                assert_eq!(store.get_name_status(&named), store.compute_name_status(&named));
+            }
+            assert_eq!(store.count_announced_dealings(), expected_count);
+            [1, 2].map(|dealer| store.get_name_status(&CompleteDealing { dealer, ..name }).is_complete)
+        };
+        ceremony.announce_items(&replaced, true);
+        ceremony.announce_items(&items, true);
+        items.name.dealer = 2;
+        ceremony.announce_items(&items, true);
+        assert_eq!(assert_summaries(&ceremony.board.items, 0), [false; 2]);
+        ceremony.deliver_items(&items);
+        assert_eq!(assert_summaries(&ceremony.board.items, 0), [false; 2]);
+        ceremony.run_passes(|context, downloader, board| board.require_announced(context, downloader, name));
+        assert_eq!(assert_summaries(&ceremony.board.items, 1), [true, false]);
+        ceremony.board.items.remove_completion(&name.completion_hash);
+        assert_eq!(assert_summaries(&ceremony.board.items, 1), [false; 2]);
     }
 
     #[test]

@@ -36,7 +36,7 @@ impl Receiver {
 
     /// K3: starts the job that checks the new dealings of `items`, if this validator has the key that the Open names.
     pub fn check_dealings(&mut self, context: &mut Context, signer: &Signer, items: &ItemStore) {
-        if self.is_checking {
+        if self.is_checking || self.acknowledgements.len() == items.count_announced_dealings() {
             return;
         }
         let index = self.index;
