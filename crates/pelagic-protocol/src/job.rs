@@ -17,6 +17,8 @@ pub enum JobQueue {
     Serving,
     /// Writing and erasing keys. It takes no processor time, and must not wait for other jobs (P2).
     Secrets,
+    /// Decrypting a share without which this validator cannot sign. It waits for no other job, and has normal priority.
+    Decryption,
 }
 
 type Task = Box<dyn FnOnce(&dyn Store, SecretAccess<'_>) -> io::Result<Box<dyn JobResult>> + Send>;

@@ -95,6 +95,7 @@ pub(crate) struct JobThreads {
     storage: mpsc::Sender<Job>,
     serving: mpsc::Sender<Job>,
     secrets: mpsc::Sender<Job>,
+    decryption: mpsc::Sender<Job>,
 }
 
 impl JobThreads {
@@ -118,6 +119,7 @@ impl JobThreads {
             storage: spawn_thread("storage", Priority::Low)?,
             serving: spawn_thread("serving", Priority::Low)?,
             secrets: spawn_thread("secrets", Priority::Normal)?,
+            decryption: spawn_thread("decryption", Priority::Normal)?,
         })
     }
 
@@ -127,6 +129,7 @@ impl JobThreads {
             JobQueue::Storage => &self.storage,
             JobQueue::Serving => &self.serving,
             JobQueue::Secrets => &self.secrets,
+            JobQueue::Decryption => &self.decryption,
         };
         // The thread is gone only after a failure, for which it has already stopped the node.
         let _ = queue.send(job);

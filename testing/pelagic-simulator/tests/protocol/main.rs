@@ -7,6 +7,7 @@ mod carry_overs;
 mod ceremonies;
 mod deadlocks;
 mod deep_pipelines;
+mod derivations;
 mod epochs;
 mod fork_costs;
 mod forks;

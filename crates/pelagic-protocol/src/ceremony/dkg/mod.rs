@@ -349,7 +349,10 @@ impl Ceremonies {
             }
             _ => {}
         }
-        self.participation.finish_pass(context, log, objects, downloader);
+        // K6: the own share precedes the dealings and the archive of an ended ceremony.
+        if !(self.shares.is_deriving() && self.participation.extend_linger(context)) {
+            self.participation.finish_pass(context, log, objects, downloader);
+        }
     }
 
     /// R5: downloads the lost bundles that absent receivers need. Returns whether any remains.

@@ -168,6 +168,13 @@ impl Participation {
         }
     }
 
+    /// K6: lets the session of an ended ceremony linger anew. Returns whether there is one.
+    pub fn extend_linger(&mut self, context: &Context) -> bool {
+        let Stage::Lingering { until, .. } = &mut self.stage else { return false };
+        *until = context.now + context.config.ceremony_linger;
+        true
+    }
+
     /// Starts the session's downloads and jobs that are due.
     pub fn finish_pass(
         &mut self,

@@ -28,6 +28,8 @@ enum Derivation {
 #[derive(Default)]
 pub(super) struct Shares {
     derivations: BTreeMap<Hash, Derivation>,
+    /// Whether the last pass awaited a live sharing, a bundle or a derivation.
+    is_deriving: bool,
     pub bundles: Bundles,
 }
 
@@ -35,6 +37,10 @@ impl Shares {
     /// Returns whether only a later ceremony can replace this validator's share of `root`.
     pub fn is_unobtainable(&self, root: &Hash) -> bool {
         self.derivations.get(root) == Some(&Derivation::Impossible)
+    }
+
+    pub fn is_deriving(&self) -> bool {
+        self.is_deriving
     }
 
     pub fn handle_recovered(&mut self, root: Hash, has_succeeded: bool) {
@@ -57,6 +63,7 @@ impl Shares {
         }
         self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
         let mut sharings: Vec<SharingWithOpen> = Vec::new();
+        self.is_deriving = false;
         for &(root, own_index) in &live {
             let Some(sharing) = objects.request_sharing(context, root) else { continue };
             // After a jump, the log activates the sharings that precede the certificate's once more.
@@ -64,13 +71,17 @@ impl Shares {
             if let Some(receiver) = own_index
                 && !is_superseded
                 && !signer.get_keys().has_share(&root)
-                && !self.derivations.contains_key(&root)
-                && let Some(derivation) = derive_share(context, signer, log, objects, &sharing, receiver)
             {
-                self.derivations.insert(root, derivation);
+                if !self.derivations.contains_key(&root)
+                    && let Some(derivation) = derive_share(context, signer, log, objects, &sharing, receiver)
+                {
+                    self.derivations.insert(root, derivation);
+                }
+                self.is_deriving |= !self.is_unobtainable(&root);
             }
             sharings.push(sharing);
         }
+        self.is_deriving |= sharings.len() < live.len();
         if sharings.len() == live.len() {
             self.bundles.advance_bundles(context, signer, log, &sharings);
         }
@@ -113,29 +124,35 @@ fn derive_share(
         transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
     let (ceremony_hash, acknowledged) =
         (compute_ceremony_hash(&transcript.open_hash), signer.list_acknowledged(sharing.ceremony));
-    context.spawn_secret_job(JobQueue::Arithmetic, move |store| {
-        let bundles = bundles.iter().filter_map(|object| match object {
-            Object::Bundle(bundle) => Some(&bundle.0[..]),
-            _ => None,
-        });
-        let (bundle, bundle_digest) = (sharing.get_transcript())
-            .and_then(|transcript| transcript.join_bundles(receiver, &Vec::from_iter(bundles)))
-            .expect("a loaded object matches its identifier");
-        let sources = ShareSources {
-            format: header.get_format(),
-            ceremony_id: ceremony_hash.0,
-            is_genesis: header.kind == CeremonyKind::Genesis,
-            receiver,
-            dealings: &dealings,
-            acknowledged: &acknowledged,
-            bundle: &bundle,
-            bundle_digest,
-            sharing: &sharing.public,
-        };
-        Ok(CeremonyResult::ShareRecovered {
-            root,
-            secrets: key.recover_share(store, sharing.ceremony, root, &sources)?,
-        })
-    });
+    // All members derive at the same moment after an Activate, which at normal priority would delay a height.
+    let mut live = log.iterate_epochs().flat_map(|(_, epoch)| epoch.get_live_sharings());
+    let is_urgent = !bundles.is_empty() && !live.any(|root| keys.has_share(root));
+    context.spawn_secret_job(
+        if is_urgent { JobQueue::Decryption } else { JobQueue::Arithmetic },
+        move |store| {
+            let bundles = bundles.iter().filter_map(|object| match object {
+                Object::Bundle(bundle) => Some(&bundle.0[..]),
+                _ => None,
+            });
+            let (bundle, bundle_digest) = (sharing.get_transcript())
+                .and_then(|transcript| transcript.join_bundles(receiver, &Vec::from_iter(bundles)))
+                .expect("a loaded object matches its identifier");
+            let sources = ShareSources {
+                format: header.get_format(),
+                ceremony_id: ceremony_hash.0,
+                is_genesis: header.kind == CeremonyKind::Genesis,
+                receiver,
+                dealings: &dealings,
+                acknowledged: &acknowledged,
+                bundle: &bundle,
+                bundle_digest,
+                sharing: &sharing.public,
+            };
+            Ok(CeremonyResult::ShareRecovered {
+                root,
+                secrets: key.recover_share(store, sharing.ceremony, root, &sources)?,
+            })
+        },
+    );
     Some(Derivation::Running)
 }
