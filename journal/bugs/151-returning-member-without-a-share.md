@@ -1,0 +1,13 @@
+# 151: A returning member took over a minute to derive its share
+
+- **Found by** a run of 400 on 24 hosts with a power cut and a partition. On a host that lost 62% of its time, one member took 68 s and another had no share. Their logs were not kept.
+- **Not the cause.** No message or timer. In the simulator, 21 of 64 members returned after a handoff, paused or crashed, before or during it. With arithmetic that takes no time, each had its share within 1 s.
+- **Cause,** computed. A share from 267 encryptions takes 1.5 core-s without IFMA, so the 17 members of a host need 25. The derivation ran at low priority, and in a later run the slowest host gave all arithmetic
+  threads 0.35 cores. That makes 73 s.
+- **Also found,** in the trace. A member that returns into a running ceremony went on to download and verify its dealings after the Activate, and an archive its completions too: up to 2 and 8 core-s, in the same queue.
+  One member in 17 is an archive, which may be why only one had no share.
+- **Fix.** The session of an ended ceremony does nothing until the own share is stored, and lingers from then on. A member that cannot sign decrypts its bundle on a thread of its own, at normal priority.
+  The usual derivation after an Activate stays at low priority, since all members run it at once.
+- **Cost.** One idle thread. On a shared host, the decryption competes with other validators for its duration. That host still needs 17 s with all of its 1.5 cores; the gain on real hosts was not measured.
+- **Not built.** By a count of doublings, about 30% of the decryption is subgroup checks that could be omitted or replaced by clearing the cofactor.
+- **Test.** `returning_member_derives_its_share_before_it_works_on_the_ended_ceremony` failed without either change.
