@@ -248,7 +248,9 @@ impl PacketNetwork {
     ) {
         // The keys are the recipient and the number of copies.
         let mut datagrams: BTreeMap<(usize, u8), Vec<_>> = BTreeMap::new();
-        let has_loss = self.loss_detectors.has_recent_loss(cluster.now, sender);
+        // On lossy paths a node always knows of a recent loss, and `limit_capacity` must measure that load in its few rounds.
+        let has_loss = get_hardware(cluster).loss_probability > 0.0
+            || self.loss_detectors.has_recent_loss(cluster.now, sender);
         let conditions = NetworkConditions { has_loss, ..cluster.nodes[sender].get_network_conditions() };
         let mut written_streams = BTreeSet::new();
         for group in group_by_payload(batch) {
