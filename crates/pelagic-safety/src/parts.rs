@@ -223,13 +223,14 @@ mod tests {
         }
     }
 
+    /// With 100 leavers, the holder margin leaves the others fewer than three parts on average.
     #[test]
-    fn member_of_a_quorum_skips_at_least_three_parts_or_two_with_the_most_leavers() {
-        for (leaver_count, expected) in [(0, 3), (100, 2)] {
+    fn member_of_a_quorum_skips_three_or_four_parts_or_at_least_two_with_the_most_leavers() {
+        for (leaver_count, expected) in [(0, 3..=4), (100, 2..=4)] {
             let (leavers, registered) = (Vec::from_iter(0..leaver_count), Vec::from_iter(leaver_count..667));
             let skipping = select_members([1000, 1000], &leavers, &registered);
             let count_parts = |member| skipping.iter().filter(|members| members.contains(member)).count();
-            assert_eq!(registered.iter().map(count_parts).min(), Some(expected));
+            assert_eq!(BTreeSet::from_iter(registered.iter().map(count_parts)), expected.collect());
         }
     }
 }
