@@ -189,16 +189,40 @@ fn collectors_that_falsely_wait_and_serve_only_the_ranked_ones_cause_a_bounded_d
     }
 }
 
-#[test]
-fn each_step_has_its_own_collector_on_one_site() {
-    let parameters = Parameters {
+fn create_site_parameters() -> Parameters {
+    Parameters {
         committee_size: 7,
         regional_loss_probability: None,
         max_latency: Duration::from_millis(1),
         max_block_jitter: Duration::ZERO,
         ..create_parameters(0)
-    };
-    let collectors = list_collectors(&mut start_chain(parameters));
+    }
+}
+
+#[test]
+fn each_step_has_its_own_collector_on_one_site() {
+    let collectors = list_collectors(&mut start_chain(create_site_parameters()));
     let indices = BTreeSet::from_iter(collectors.iter().map(|(index, _)| *index));
     assert_eq!((collectors.len(), indices.len()), (3, 3), "{collectors:?}");
+}
+
+/// Its members still send it their signatures, so nobody replaces it.
+#[test]
+fn collector_that_restarts_within_its_lease_announces_another() {
+    let mut simulation = start_chain(create_site_parameters());
+    let collectors = list_collectors(&mut simulation);
+    let (index, _) = *collectors.iter().find(|(_, step)| *step == Step::Sign).unwrap();
+    simulation.parameters.max_backlog = 0;
+    simulation.advance_time(Duration::from_millis(500));
+    simulation.crash_node(index);
+    simulation.start_node(index);
+    simulation.advance_time(Duration::from_millis(100));
+    let traffic = record_traffic(&mut simulation, |_| true);
+    simulation.parameters.max_backlog = 1;
+    simulation.advance_time(Duration::from_millis(300));
+    let announcers = BTreeSet::from_iter(traffic.take().into_iter().filter_map(|(envelope, message)| {
+        matches!(message, Message::Announcement(Announcement { step: Step::Sign, .. }))
+            .then_some(envelope.sender)
+    }));
+    assert_eq!(announcers, [index].into());
 }

@@ -208,8 +208,10 @@ impl Collection {
                     let is_due = poll_scaled_delay(context, Timer::Collection, quorum_at, delay);
                     (is_due.then(|| group.signatures.clone()), None)
                 }
-                (None, step) if hedge.is_standing(context) || self.is_proxy(step) => {
-                    (Some(group.signatures.clone()), None)
+                (None, _) if hedge.is_standing(context) => (Some(group.signatures.clone()), None),
+                (None, step) if self.is_proxy(step) => {
+                    let promotion = hedge.has_lost_lease(context).then_some(Promotion::StandingCollector);
+                    (Some(group.signatures.clone()), promotion)
                 }
                 (None, _) => {
                     let is_due = hedge.poll_witness_delay(context);
@@ -269,6 +271,18 @@ struct Hedge<'a> {
 impl Hedge<'_> {
     fn is_standing(&self, context: &Context) -> bool {
         self.standing.contains_peer(self.step, &context.own_peer)
+    }
+
+    /// Returns whether a correct member names this validator first, which is then the standing collector that a restart has
+    /// made it forget. Nobody would replace it, and without a lease it repairs nothing (C12).
+    fn has_lost_lease(&self, context: &Context) -> bool {
+        let Collection { position: Position::Height(height), committee, own_index, .. } = self.collection
+        else {
+            return false;
+        };
+        let sources = self.subscriptions.iterate_sources(context, committee, *height, self.step);
+        let is_subscriber = |source: &Source| *source != Source::Everyone && source.starts_with(*own_index);
+        sources.filter(is_subscriber).count() >= committee.get_weak_quorum()
     }
 
     /// Returns whether a collector of the step in this region has only just started, and has signed at this position.

@@ -311,3 +311,30 @@ impl StandingCollectors {
         context.send_message(recipients, Message::Announcement(Announcement { step, lease_ms, lead }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+
+    #[test]
+    fn collector_resigns_if_it_takes_turns_with_a_nearby_one() {
+        for (rival_period, is_kept) in [(2, false), (usize::MAX, true)] {
+            let (fixture, mut standing) = (Fixture::new(4), StandingCollectors::default());
+            let (mut context, rival) = (fixture.create_context(0), fixture.get_peer(1));
+            standing.start_lease(&mut context, Step::Sign);
+            standing.record_announcement(
+                &mut context,
+                rival,
+                Announcement { step: Step::Sign, lease_ms: 3000, lead: None },
+            );
+            for height in 1..20 {
+                context.now += Duration::from_millis(100);
+                standing.record_delivery(context.now, Step::Sign, &rival);
+                let sources = [Source::Members([u16::from(height % rival_period == 0); 2]); 4];
+                standing.review_lease(&mut context, Step::Sign, &fixture.genesis.committee, &sources);
+            }
+            assert_eq!(standing.contains_peer(Step::Sign, &context.own_peer), is_kept);
+        }
+    }
+}
