@@ -6,3 +6,6 @@
 9.3 s, and the report timeout is 8 s. The next repetition of the refused proposal then got a signature.
 
 **Fix.** A proposal that a member has answered with omitted tallies delays none of its own. That test shows it.
+
+It still failed on 6 of 42 other seeds, where rank 1 had got a proposal without tallies. A dishonest proposer can always pose as a rival, so reviewers now also refuse an omission for at
+least 20 turns.

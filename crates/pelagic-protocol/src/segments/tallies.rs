@@ -30,6 +30,8 @@ use crate::timer::Timer;
 pub(crate) const REPORTED_EPOCH_COUNT: u64 = 4;
 /// A witness refuses a seal without a report for half an epoch, so that one precedes the next epoch's end, and at most for this long.
 const MAX_REPORT_TIMEOUT: Duration = Duration::from_secs(3600);
+/// However short the epoch, a report that omits tallies is refused until the proposers of ranks 0 to 2 have had their turns.
+const MIN_OMISSION_TURN_COUNT: u32 = 20;
 
 /// What this validator knows of an epoch's committee. It has followed the epoch, or else loads it on demand.
 #[derive(Default)]
@@ -255,8 +257,8 @@ impl Tallies {
         turn_duration: Duration,
     ) -> Option<Vec<(u16, Tally)>> {
         let epoch = report.get_body().epoch;
-        let has_expired =
-            context.poll_deadline(Timer::Control, start_time + compute_report_timeout(&self.schedule));
+        let timeout = compute_report_timeout(&self.schedule).max(turn_duration * MIN_OMISSION_TURN_COUNT);
+        let has_expired = context.poll_deadline(Timer::Control, start_time + timeout);
         let Some(state) = self.epochs.get_mut(&epoch).filter(|_| !has_expired) else {
             return Some(Vec::new());
         };
