@@ -50,9 +50,32 @@ stopped ones. Without it, a height takes 345 ms. The last column is the honest `
 | --- | --- | --- |
 | **One source** | 448 / 735 / 898; 519 / 793 / 1,042; 620 / 903 / 1,043 | 28–32 |
 | Avoid a source for 24 s after its timeout | 406 / 734 / 905; 466 / 733 / 795; 604 / 861 / 1,043 | 28–31 |
-| Add a second source for 24 s once one has withheld an outcome ([patch](dishonest-collectors-suspects.patch)) | 444 / 806 / 1,042; 370 / 408 / 409; 353 / 369 / 371 | 30–32 |
+| Add a second source for 24 s once one has withheld an outcome | 444 / 806 / 1,042; 370 / 408 / 409; 353 / 369 / 371 | 30–32 |
 | Always two sources | 515 / 856 / 907; 354 / 466 / 820; 428 / 743 / 778 | 32–36 |
 
-None restores the bound, so none is in the product, and [security.md](../../docs/security.md) states the weaker one. The first fails because the next step's repair rescues a member before its timeout, so the source is never blamed.
+None restored the bound, so 0.4.0 had none of them. The first fails because the next step's repair rescues a member before its timeout, so the source is never blamed.
 The second helps against this behavior, but a source can starve another member at each height, and with exactly `q` members each one delays all. Why two sources leave maxima of 900 ms was not traced.
 By calculation, three sources would add about 12 packets to a height's 27.
+
+## Suspects
+
+The third design above was nearly right. It forgot after 24 s, gathered no evidence in a lag, and found no second source where the liars held every lease. Cells are the p99 in ms of six seeds, in three regions
+with 0.2% loss, from 5 s after the attack's start. *One* is one liar of 49 members with 15 stopped, whose floor is 330. *Two* is two of seven that delay each outcome by 450 ms, at 20 ms rounds.
+
+| rule | one | two |
+| --- | --- | --- |
+| None | 772–1,031 | 135; 417; 2,152–3,467 in four |
+| Every first request of a repair carries the preceding outcome; three seeds | 652–954 | |
+| Always two sources; three seeds | 359–505 | |
+| A suspect is never the only source, for 10 minutes | 350–451 | 135; 2,168–3,446 in five |
+| That, and a witness replaces suspects | 349–359 | 135–457; 2,196 in one |
+| **That, and the deadline counts the round trip from the signature, not from the first copy** | | 136–670 |
+
+On one site, *two* fell from 283–940 to 16–155 with the fifth row. Four liars of 13 at 100 ms fell from 751–853 to 345–514. In the model build, `collectors_that_falsely_wait_…` failed 3 of 10 runs and now 0 of 11,
+and `burst_of_forks_drains_…` 11 of 12 and now 1 of 12.
+
+**Cost.** None without faults, whereas two sources add 5 packets to 40. A correct collector that stalls is replaced too. With `latency crashes --validators 49 --hosts 24 --steal-percent 30 --max-stall-ms 300`, the fifth row
+changed 573–586 / 922–984 with 42 packets to 563–581 / 898–935 with 42 to 43.
+
+**Limits.** A liar can still delay each member once per 10 minutes, so one that picks a new victim at each height keeps about a tenth of the heights slow, at up to 1,043 ms. That is calculated, not scripted.
+An attack that begins before any correct member has a lease lasts some seconds, since each member needs its own evidence.

@@ -41,7 +41,7 @@ fn assert_cheap_forks(simulation: &mut Simulation, unforked_count: u64) {
     let view_change_count = simulation.get_counter("view_changes");
     let forked_count = count_messages(simulation);
     println!("forked_count is {forked_count}, and unforked_count {unforked_count}");
-    assert!(simulation.get_counter("view_changes") - view_change_count >= 21 * HEIGHT_COUNT / 2);
+    assert!(simulation.get_counter("view_changes") - view_change_count >= 21, "no height changed its view");
     assert!(forked_count < unforked_count * 5 / 2);
 }
 

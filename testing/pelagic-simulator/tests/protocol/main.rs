@@ -31,5 +31,6 @@ mod seeds;
 mod segments;
 mod short_rounds;
 mod slow_hosts;
+mod stalling_sources;
 mod support;
 mod trials;

@@ -157,7 +157,7 @@ impl Certifier {
                 if let Outcome::Certificate(WireCertificate(certificate)) = &outcome {
                     context.report_event(Event::Variant { height: certificate.body.height });
                 }
-                self.collector.record_variant(context, position);
+                self.collector.record_variant(context, position, step, sender);
                 self.positions.entry(position).or_default().variants.insert_variant(sender, outcome);
             }
             AgreementMessage::Signature { subject, signature, outcomes, sources, is_retry } => {

@@ -16,6 +16,7 @@ mod repair;
 mod retries;
 mod sources;
 mod standing;
+mod suspects;
 mod targets;
 mod timeouts;
 mod trials;
@@ -41,6 +42,7 @@ use repair::Repair;
 pub(super) use repair::{MIN_RUN_LENGTH, Repetition};
 use sources::Sources;
 use standing::{StandingCollectors, find_round_trip, is_distant, is_nearby};
+use suspects::Suspects;
 use targets::Width;
 
 use crate::agreement::overload::has_long_queue;
@@ -59,6 +61,7 @@ pub(crate) struct Collector {
     collections: BTreeMap<Position, Collection>,
     standing: StandingCollectors,
     sources: Sources,
+    suspects: Suspects,
     /// By step.
     proxies: [Proxy; Step::COUNT],
     subscriptions: Subscriptions,
@@ -319,9 +322,10 @@ impl Collector {
         let is_own = others.first().is_some_and(|index| committee.get_peer(*index) == context.own_peer);
         let count = if is_own || self.sources.is_slow(context, step) { MAX_SOURCE_COUNT } else { 1 };
         let mut sources = Vec::from_iter(deliverer.and_then(|peer| committee.find_index(&peer)));
-        for index in others.into_iter().take(count) {
+        for index in others.iter().copied().take(count) {
             sources.extend((!sources.contains(&index) && sources.len() < MAX_SOURCE_COUNT).then_some(index));
         }
+        self.suspects.add_trusted_source(context, committee, &mut sources, &others);
         if let Some(proxy) = proxy.filter(|proxy| !sources.contains(proxy)) {
             sources.truncate(1);
             sources.push(proxy);

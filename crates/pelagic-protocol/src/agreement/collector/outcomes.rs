@@ -67,6 +67,7 @@ impl Collector {
             && awaited.step == step
         {
             self.sources.record_duration(context, step, context.now - awaited.signed_at);
+            self.suspects.expect_copy(context, collection, awaited);
         }
         collection.is_wide &= collection.is_public || !context.is_lagging();
         let is_standing = self.standing.contains_peer(step, &context.own_peer);
@@ -140,6 +141,7 @@ impl Collector {
         collection.outcomes.broadcasts[step as usize] = Some(broadcast);
         if matches!(position, Position::Height(_)) {
             self.standing.poll_trial(context, step);
+            self.suspects.replace_suspects(context, &mut self.standing, collection, step);
         }
         // In a backlog, those who still need this validator ask again with their next signature.
         if context.is_lagging() {
@@ -147,8 +149,9 @@ impl Collector {
         }
     }
 
-    /// Takes in that a collector has sent a variant at `position`.
-    pub fn record_variant(&mut self, context: &mut Context, position: Position) {
+    /// Takes in that the collector `sender` has sent a variant of the outcome of `step` at `position`.
+    pub fn record_variant(&mut self, context: &mut Context, position: Position, step: Step, sender: PeerId) {
+        self.suspects.record_copy(context.now, position, step, sender);
         if matches!(position, Position::Height(_)) {
             self.standing.trials.record_variant(context);
         }
@@ -170,6 +173,7 @@ impl Collector {
 
     /// Records that `sender`, perhaps this validator, has supplied the first outcome of `step` at `position`.
     pub fn record_first_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
+        self.suspects.record_copy(context.now, position, step, sender);
         if !matches!(position, Position::Height(_)) || !self.collections.contains_key(&position) {
             return;
         }
@@ -190,6 +194,7 @@ impl Collector {
     /// is farther and hardly earlier.
     pub fn record_further_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
         self.standing.record_delivery(context.now, step, &sender);
+        self.suspects.record_copy(context.now, position, step, sender);
         self.proxies[step as usize].record_copy(context, position, sender, false);
         let Some(deliverer) = self.sources.get_deliverer(step) else { return };
         let Some(delivered_at) = self.sources.find_delivery_time(step, position) else { return };
