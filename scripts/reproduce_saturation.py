@@ -38,6 +38,7 @@ def wait_for_genesis(devnet: subprocess.Popen[bytes], directory: Path) -> list[i
 
 
 def confine_processes(process_ids: list[int], core_count: int) -> None:
+    """Confines every thread to the first `core_count` cores of the caller."""
     cores = sorted(os.sched_getaffinity(0))[:core_count]
     for process_id in process_ids:
         for thread_id in os.listdir(f"/proc/{process_id}/task"):
