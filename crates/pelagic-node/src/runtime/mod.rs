@@ -9,4 +9,5 @@ pub(crate) mod peer_checks;
 pub(crate) mod relays;
 pub(crate) mod scrub;
 pub(crate) mod threads;
+mod timer;
 pub(crate) mod upgrade;

@@ -1,15 +1,17 @@
 //! Reads the data directory of a running node, so that damage is repaired before a restart depends on the files.
 
+use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use pelagic_history::{REREAD_INTERVAL, Scrubber};
 use pelagic_storage::{DataDirectory, Owner};
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use super::commands::DriverHandle;
 use super::committer::Committer;
+use super::threads::Priority;
 use crate::NodeError;
 use crate::files::{monitor_access, update_origin};
 
@@ -42,18 +44,24 @@ impl Scrub {
         }
     }
 
-    /// Stops `driver` at the first damage that cannot be repaired.
-    pub(crate) async fn run(mut self, driver: DriverHandle) {
-        loop {
-            let deadline = self.check_deadline.min(self.history_deadline);
-            sleep(deadline.saturating_duration_since(Instant::now()).min(REREAD_INTERVAL)).await;
-            match spawn_blocking(move || monitor_access(|| self.verify_due_files()).map(|()| self)).await {
-                Ok(Ok(scrub)) => self = scrub,
-                Ok(Err(error)) => return driver.stop_node(Err(error)),
-                // The runtime is shutting down.
-                Err(_) => return,
+    /// Starts the thread `scrub`, which stops `driver` at the first damage that cannot be repaired. It ends after the result
+    /// is dropped.
+    pub(crate) fn spawn_thread(mut self, driver: DriverHandle) -> io::Result<mpsc::Sender<Infallible>> {
+        let (guard, guard_receiver) = mpsc::channel();
+        std::thread::Builder::new().name("scrub".into()).spawn(move || {
+            Priority::Low.apply_to_thread();
+            while guard_receiver.recv_timeout(self.compute_pause()) == Err(RecvTimeoutError::Timeout) {
+                if let Err(error) = monitor_access(|| self.verify_due_files()) {
+                    return driver.stop_node(Err(error));
+                }
             }
-        }
+        })?;
+        Ok(guard)
+    }
+
+    fn compute_pause(&self) -> Duration {
+        let deadline = self.check_deadline.min(self.history_deadline);
+        deadline.saturating_duration_since(Instant::now()).min(REREAD_INTERVAL)
     }
 
     fn verify_due_files(&mut self) -> Result<(), NodeError> {

@@ -25,7 +25,7 @@ pub(crate) enum Priority {
 
 impl Priority {
     /// Applies the priority to the calling thread. The value is absolute, because a thread inherits its creator's.
-    fn apply_to_thread(self) {
+    pub(super) fn apply_to_thread(self) {
         if self == Self::Low
             && let Err(error) = lower_thread_priority(BACKGROUND_NICENESS)
         {
