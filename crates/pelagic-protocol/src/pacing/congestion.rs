@@ -10,6 +10,8 @@ use std::time::Duration;
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::PeerId;
 
+use super::cached_delay::CachedDelay;
+
 /// The base is the minimum of one to two such periods, so that it follows a change of route.
 const BASE_PERIOD: Duration = Duration::from_secs(300);
 /// The recent minimum spans one to two such periods, which filters out bursts.
@@ -88,10 +90,19 @@ pub(crate) struct CongestionSignal {
     admitted_count: usize,
     /// The peers that answer probes, but report that they lack a share or blocks, in ascending order.
     non_signers: Vec<PeerId>,
+    cache: Cache,
+}
+
+/// Each change of the other fields of [`CongestionSignal`] clears it.
+#[derive(Default)]
+struct Cache {
+    shared_delay: CachedDelay<()>,
+    quorum_delay: CachedDelay<(usize, Duration)>,
 }
 
 impl CongestionSignal {
     pub fn record_round_trip(&mut self, now: Duration, peer: PeerId, round_trip: Duration) {
+        self.cache = Cache::default();
         let Some(path) = self.paths.get_mut(&peer) else {
             // A first sample has no base to be compared with.
             let [base, recent] = [(); 2].map(|()| WindowedMinimum::new(now, round_trip));
@@ -117,12 +128,14 @@ impl CongestionSignal {
     /// Forgets all but the ascending `peers`.
     pub fn retain_peers(&mut self, peers: &[PeerId]) {
         self.paths.retain(|peer, _| peers.binary_search(peer).is_ok());
-        self.admitted_count = peers.len();
+        (self.admitted_count, self.cache) = (peers.len(), Cache::default());
     }
 
     /// Omits the ascending `peers` from [`Self::compute_quorum_delay`].
     pub fn set_non_signers(&mut self, peers: Vec<PeerId>) {
-        self.non_signers = peers;
+        if self.non_signers != peers {
+            (self.non_signers, self.cache) = (peers, Cache::default());
+        }
     }
 
     pub fn is_member(&self, peer: &PeerId) -> bool {
@@ -140,12 +153,14 @@ impl CongestionSignal {
                 .iter_mut()
                 .for_each(|(peer, path)| path.is_member = committee.find_index(peer).is_some());
             self.samples.retain(|sample| committee.find_index(&sample.peer).is_some());
+            self.cache = Cache::default();
         }
     }
 
     /// Attributes `delay` on every path to a longer route, as far as that stays within `max_round_trip`. A path's next
     /// lower sample takes it back.
     pub fn add_route_delay(&mut self, delay: Duration, max_round_trip: Duration) {
+        self.cache = Cache::default();
         for path in self.paths.values_mut() {
             path.route_delay =
                 (path.route_delay + delay).min(max_round_trip.saturating_sub(path.base.get_minimum()));
@@ -174,6 +189,10 @@ impl CongestionSignal {
     /// Returns the part of the median that almost all recently sampled paths have. A dishonest third forms the
     /// median by chance about 5% of the time.
     pub fn compute_shared_delay(&self, now: Duration) -> Duration {
+        self.cache.shared_delay.get_or_compute(now, (), || self.select_shared_delay(now))
+    }
+
+    fn select_shared_delay(&self, now: Duration) -> Duration {
         let Some(newest) = self.samples.iter().max_by_key(|sample| sample.sampled_at) else {
             return Duration::ZERO;
         };
@@ -191,6 +210,11 @@ impl CongestionSignal {
     /// So it shows one slow host that a quorum needs, and no peer that it does not need can raise it. The part of a
     /// path's base above `max_base` counts as queueing delay too.
     pub fn compute_quorum_delay(&self, now: Duration, peer_count: usize, max_base: Duration) -> Duration {
+        let select_delay = || self.select_quorum_delay(now, peer_count, max_base);
+        self.cache.quorum_delay.get_or_compute(now, (peer_count, max_base), select_delay)
+    }
+
+    fn select_quorum_delay(&self, now: Duration, peer_count: usize, max_base: Duration) -> Duration {
         let median = self.compute_queueing_delay(now);
         let recent_since =
             self.iterate_recent_samples(now).map(|sample| sample.sampled_at).min().unwrap_or(now);
