@@ -14,8 +14,6 @@ const FLUSH_DIVISOR: u32 = 4;
 const RELEASE_INTERVAL_COUNT: u32 = 3;
 /// How long a write may delay the answers to probes.
 const MAX_BLOCKING_TIME: Duration = Duration::from_millis(25);
-/// How long it may delay other positions, which is about the cost of two wake-ups on a busy host.
-const MAX_PIPELINE_BLOCKING_TIME: Duration = Duration::from_millis(3);
 /// A height's three writes may block for half of the time between two blocks.
 const BLOCKING_DIVISOR: u32 = 6;
 /// For an eighth of it if heights overlap, since the shortest rounds leave the thread little idle time.
@@ -76,7 +74,7 @@ impl CommitTimer {
         match (is_collecting, open_position_count) {
             (true, _) => Duration::ZERO,
             (false, 0 | 1) => MAX_BLOCKING_TIME.min(self.block_interval / BLOCKING_DIVISOR),
-            (false, _) => MAX_PIPELINE_BLOCKING_TIME.min(self.block_interval / PIPELINE_BLOCKING_DIVISOR),
+            (false, _) => MAX_BLOCKING_TIME.min(self.block_interval / PIPELINE_BLOCKING_DIVISOR),
         }
     }
 
@@ -103,7 +101,7 @@ mod tests {
         for (interval_ms, is_collecting, open_position_count, expected_ms) in [
             (500, false, 1, 25),
             (60, false, 1, 10),
-            (500, false, 2, 3),
+            (480, false, 2, 20),
             (24, false, 2, 1),
             (500, true, 1, 0),
         ] {

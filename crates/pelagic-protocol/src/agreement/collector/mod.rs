@@ -127,9 +127,12 @@ impl Collector {
         self.combination.retain_sharings(live_sharings);
     }
 
-    /// Returns whether this validator has signatures of some position.
+    /// Returns whether this validator has signatures of a step without an outcome.
     pub fn is_collecting(&self) -> bool {
-        self.collections.values().any(|collection| collection.pool.count_senders() > 0)
+        self.collections.values().any(|Collection { pool, outcomes, .. }| {
+            pool.iterate_groups()
+                .any(|group| outcomes.broadcasts[group.subject.get_step() as usize].is_none())
+        })
     }
 
     /// Returns the member indices of the targets of `step` at the open `position` (C1).
