@@ -104,8 +104,8 @@ impl Certifier {
         messages: impl Iterator<Item = &'a AgreementMessage>,
     ) {
         let outcomes = messages.filter_map(|message| match message {
-            AgreementMessage::Outcome { outcome, .. } => Some(outcome.clone()),
-            AgreementMessage::Signature { subject, .. } => subject.to_outcome(),
+            AgreementMessage::Outcome { outcome, hint } => Some((outcome.clone(), hint.is_some())),
+            AgreementMessage::Signature { subject, .. } => Some((subject.to_outcome()?, false)),
             _ => None,
         });
         let verified = replica.verify_outcomes(context, outcomes).into_iter().map(|verified| {

@@ -20,11 +20,16 @@ use crate::replica::{Progress, VerifiedOutcome};
 const QUARANTINE_DURATION: Duration = Duration::from_secs(600);
 /// With such rounds, verifying without hints would take a third of a core without IFMA.
 const MAX_SHORT_ROUND_INTERVAL: Duration = Duration::from_millis(10);
+/// With longer rounds, too few outcomes of a backlog arrive together to verify faster in a batch than with hints.
+const MAX_UNHINTED_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A hint triples the size of an outcome. A small committee may have slow links, unless its rounds are short.
+/// A hint triples the size of an outcome. A small committee may have slow links, unless its rounds are short. Without hints,
+/// twice as many outcomes of a run fit a datagram.
 fn is_hint_worthwhile(context: &Context, committee: &Committee) -> bool {
-    committee.get_size() >= context.config.min_hinted_committee_size
-        || context.genesis.schedule.round_interval <= MAX_SHORT_ROUND_INTERVAL
+    let round_interval = context.genesis.schedule.round_interval;
+    (committee.get_size() >= context.config.min_hinted_committee_size
+        || round_interval <= MAX_SHORT_ROUND_INTERVAL)
+        && !(context.is_batching() && round_interval <= MAX_UNHINTED_ROUND_INTERVAL)
 }
 
 #[derive(Default)]
@@ -79,8 +84,7 @@ impl Combination {
                 share_keys: self.share_keys.entry(*root).or_default(),
                 interpolator: &mut self.interpolator,
             });
-        // A batch verifies faster without hints, and twice as many outcomes then fit a datagram.
-        let creates_hint = is_hint_worthwhile(context, committee) && !context.is_batching();
+        let creates_hint = is_hint_worthwhile(context, committee);
         let (hasher, rng) = context.get_hasher_and_rng();
         let (combined, invalid_senders) =
             combine_subject(hasher, rng, subject, signatures, committee, keys, creates_hint);
@@ -96,5 +100,30 @@ impl Combination {
             CombinedSubject::Certificate(certificate) => (VerifiedOutcome::Certificate(certificate), hint),
         };
         (combined.map(build_outcome), invalid_senders)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+
+    #[test]
+    fn backlog_keeps_its_hints_unless_its_rounds_are_short() {
+        for (interval_ms, is_batching, expected) in
+            [(500, true, true), (200, true, false), (200, false, true)]
+        {
+            let mut environment = Fixture::new(4).create_environment(0);
+            let genesis = std::sync::Arc::get_mut(&mut environment.genesis).unwrap();
+            genesis.schedule.round_interval = Duration::from_millis(interval_ms);
+            let mut context = Context::new(environment, [0; 32]);
+            context.config.min_hinted_committee_size = 4;
+            context.set_batching(is_batching);
+            assert_eq!(
+                is_hint_worthwhile(&context, &context.genesis.committee),
+                expected,
+                "interval_ms {interval_ms}"
+            );
+        }
     }
 }
