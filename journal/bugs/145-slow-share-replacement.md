@@ -10,7 +10,7 @@
 | `f` of 400 members can force 266 refreshes per epoch | Each had its own two | Repeated requests share a budget of 24, so they force at most 157 after the short gap, and 24 after the long one |
 | A loss after the handoff's Open waits for the next epoch, up to 30 minutes | The seal ends the log in which a refresh would be decided | **Open** |
 
-[The design](../design/refresh-gap.md#repeated-requests) has the trade-offs, and the attempt at the last row.
+[The design](../design/refresh-gap.md#repeated-requests) has the trade-offs, and the first attempt at the last row. [A second one](../design/ceremonies-across-the-seal.md) holds in the design model, but is not built.
 
 **Cost.** Twelve dishonest members can spend the shared budget. A member's second loss in that epoch then waits up to 15 minutes, where 0.4.0 served it at once; its first loss never waits.
 A receiver that is silent for 10 s during a refresh gets an encryption. One that needs over 15 s to decrypt its share is missing from the margin for the rest of that time; the slowest measured decryption takes 3.7 s at 400 members.
