@@ -10,7 +10,7 @@ The trace is the simulator's, with the model arithmetic: 130 members in three re
 | | before | now |
 | --- | --- | --- |
 | proposers | 87 | 87 |
-| announcements; the most in 100 ms | 63,815; 774 | 35,325; 456 |
+| announcements; the most in 100 ms | 63,815; 774 | 35,325; 456, and 21,269; 545 once late proposers repeat less to absent members, on a later commit |
 | endorsements sent | 24,437 | 11,348 |
 | their signatures, by the code | 24,437 | 87 |
 | ticket checks per endorser, by the code | 87 | 1, and 1 per better ticket that arrives later |

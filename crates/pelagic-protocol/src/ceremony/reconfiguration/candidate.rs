@@ -162,17 +162,21 @@ impl CandidateProposer {
         let (Some((draft, announce_at)), position) = (&mut self.announcement, self.position) else { return };
         let better_count = endorser.count_better_proposers(self.rank);
         let multiple = 2u32.saturating_pow(self.announcement_count + 1).min(u32::from(better_count) + 1);
-        let mut interval = context.get_repeat_interval();
-        if self.rank.index >= MIN_PACED_RANK {
+        let (mut interval, is_paced) = (context.get_repeat_interval(), self.rank.index >= MIN_PACED_RANK);
+        if is_paced {
             interval += context.get_broadcast_duration();
         }
         if context.poll_interval(Timer::Control, announce_at, interval * multiple) {
             let candidate = CeremonyMessage::Candidate { position, draft: *draft, kind: self.kind };
             let is_for_all = self.announcement_count.is_multiple_of(FULL_ANNOUNCEMENT_PERIOD);
             self.announcement_count += 1;
-            let indices = (0..committee.get_size())
-                .filter(|index| is_for_all || !self.endorsements.contains_sender(*index));
-            self.send_message(context, indices.map(|index| committee.get_peer(index)), candidate.into());
+            let is_awaited = |(index, peer): &(u16, PeerId)| {
+                !self.endorsements.contains_sender(*index) && (!is_paced || context.is_responsive(peer))
+            };
+            let members =
+                (0..).zip(committee.iterate_peers()).filter(|member| is_for_all || is_awaited(member));
+            let recipients = Vec::from_iter(members.map(|(_, peer)| peer));
+            self.send_message(context, recipients.into_iter(), candidate.into());
         }
         let mut groups = self.endorsements.iterate_groups();
         let Some(group) = groups.find(|group| group.signatures.len() >= committee.get_quorum()) else {
