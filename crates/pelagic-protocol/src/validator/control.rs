@@ -107,7 +107,7 @@ impl Validator {
             replica: &self.replica,
             peers: &self.peers,
             is_recovering: self.catch_up.is_recovering(),
-            is_in_roster: self.readiness.is_in_roster(&self.context, self.replica.get_log()),
+            readiness: &self.readiness,
             has_pending_tally: self.catch_up.segments.has_pending_tally(),
         }
     }

@@ -6,6 +6,7 @@ use pelagic_types::identifiers::ControlLogId;
 use pelagic_types::record::Record;
 use pelagic_types::report::State;
 
+use super::readiness::Readiness;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::sync::Peers;
@@ -22,8 +23,7 @@ pub(super) struct MembershipView<'a> {
     pub replica: &'a Replica,
     pub peers: &'a Peers,
     pub is_recovering: bool,
-    /// Whether the next roster lists this validator, by its own chain node or by `f + 1` members.
-    pub is_in_roster: bool,
+    pub readiness: &'a Readiness,
     /// See [`DeletionFacts::has_pending_tally`].
     pub has_pending_tally: bool,
 }
@@ -37,8 +37,8 @@ impl MembershipView<'_> {
     /// Returns whether the newest committee lists this validator, or the next one may.
     fn is_incoming(&self) -> bool {
         let (log, own_keys) = (self.replica.get_log(), &self.context.own_keys);
-        self.is_in_roster
-            || log.get_current_epoch().own_index.is_some()
+        log.get_current_epoch().own_index.is_some()
+            || self.readiness.is_in_roster(self.context, log)
             || log.get_running().is_some_and(|running| running.receivers.find_member(own_keys).is_some())
     }
 
