@@ -184,6 +184,7 @@ impl Transport {
             let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
             let context = LaneContext {
                 lane,
+                created_at: Instant::now(),
                 limits: get_limits(lane).extend_timeouts(config.max_round_trip),
                 credentials: config.credentials.clone(),
                 own_address: own_address.clone(),

@@ -22,6 +22,8 @@ pub(super) enum Reaction {
     TransferStream,
     /// The same for a probe of a silent peer, which has probably stopped.
     ProbeStream,
+    /// A probe of a silent peer outside its turn, while finality does not wait for its return.
+    SilentProbe,
 }
 
 impl Reaction {
@@ -35,14 +37,15 @@ impl Reaction {
             // The burst reaches all collectors.
             Self::AgreementStream => (8, 4, 1),
             Self::TransferStream => (4, 4, 1),
-            Self::ProbeStream => (1, 16, 2),
+            Self::ProbeStream => (1, 64, 8),
+            Self::SilentProbe => (1, 1, 1),
         };
         (Rate { cost_per_second, burst: Duration::from_secs(burst_seconds) }, cost)
     }
 }
 
 pub(super) struct Budget {
-    limiters: [RateLimiter; 6],
+    limiters: [RateLimiter; 7],
     is_congested: bool,
 }
 

@@ -270,6 +270,7 @@ impl Endpoint {
         let interval = self.compute_silent_interval();
         if let [peer] = self.responsiveness.select_silent_peers(1)[..]
             && self.links.get(&peer).is_some_and(|link| link.path.has_probe_expired(now, interval))
+            && (self.conditions.is_stalled || self.budget.admit_reactions(now, Reaction::SilentProbe, 1))
         {
             self.repeat_probe(now, peer);
         }

@@ -11,7 +11,7 @@ use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::dial_gate::DialGate;
 use super::handshake_pacer::HandshakePacer;
@@ -38,8 +38,17 @@ const ROUND_TRIP_PER_PEER: Duration = Duration::from_millis(5);
 /// Above this round trip, TCP's backoff is exponential from the first timeout.
 const MAX_THIN_STREAM_ROUND_TRIP: Duration = Duration::from_millis(500);
 
+/// Each distinct deadline of a long sleep wakes the thread up to three times, once per level of the runtime's timer wheel.
+pub(super) const TIMER_GRID: Duration = Duration::from_secs(2);
+
+fn shorten_to_grid(start: Duration, duration: Duration) -> Duration {
+    let excess = Duration::from_nanos(((start + duration).as_nanos() % TIMER_GRID.as_nanos()) as u64);
+    if duration < TIMER_GRID { duration } else { duration - excess }
+}
+
 pub(crate) struct LaneContext {
     pub(crate) lane: Lane,
+    pub(crate) created_at: Instant,
     pub(crate) limits: LaneLimits,
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) own_address: Arc<OwnAddress>,
@@ -100,6 +109,11 @@ impl LaneContext {
         extend_timeout(self.compute_limits().acknowledgement_timeout, recovery_time)
     }
 
+    /// Sleeps for `duration`. From [`TIMER_GRID`] on, the sleep ends up to that much earlier, together with those of other tasks.
+    pub(super) async fn sleep_coarsely(&self, duration: Duration) {
+        sleep(shorten_to_grid(self.created_at.elapsed(), duration)).await;
+    }
+
     /// Does nothing on the Background lane.
     pub(crate) fn send_stream_event(&self, peer: PeerId, event: StreamEvent) {
         if let Some(events) = &self.stream_events {
@@ -135,5 +149,20 @@ impl LaneContext {
             limiter.charge_cost(now, WARNING_RATE, WARNING_COST);
         }
         is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_long_sleeps_share_their_deadlines() {
+        let ends_ms =
+            [(300, 10_000), (1900, 10_000), (2100, 2000), (300, 1000)].map(|(start_ms, duration_ms)| {
+                let start = Duration::from_millis(start_ms);
+                (start + shorten_to_grid(start, Duration::from_millis(duration_ms))).as_millis()
+            });
+        assert_eq!(ends_ms, [10_000, 10_000, 4000, 1300]);
     }
 }

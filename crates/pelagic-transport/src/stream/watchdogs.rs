@@ -9,6 +9,7 @@ use pelagic_types::message::Lane;
 use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
+use super::lane::TIMER_GRID;
 use super::router::Router;
 use super::socket::limit_retransmission_timeout;
 use crate::datagram::{Control, StreamEvent, StreamState};
@@ -85,7 +86,10 @@ impl Watchdogs<'_> {
         let (context, connection) = (&self.router.context, self.connection);
         let timeout = context.limits.acknowledgement_timeout;
         loop {
-            sleep(timeout).await;
+            match context.lane {
+                Lane::Certification => sleep(timeout).await,
+                Lane::Background => context.sleep_coarsely(timeout).await,
+            }
             let is_overdue = |time: &Instant| time.elapsed() >= context.compute_stall_timeout();
             let Some(time) = connection.get_unanswered_time().filter(is_overdue) else { continue };
             // The answer to a time in the future is no sample of the round trip.
@@ -124,7 +128,11 @@ impl Watchdogs<'_> {
             (self.connection, if is_new { FIRST_IDLE_TIMEOUT } else { IDLE_TIMEOUT });
         loop {
             // The jitter keeps connections that were opened together from closing together.
-            sleep(timeout.mul_f64(1.0 + fastrand::f64() / 4.0)).await;
+            let duration = timeout.mul_f64(1.0 + fastrand::f64() / 4.0);
+            match timeout < IDLE_TIMEOUT {
+                true => sleep(duration).await,
+                false => self.router.context.sleep_coarsely(duration + TIMER_GRID).await,
+            }
             timeout = (2 * timeout).min(IDLE_TIMEOUT.max(self.router.context.compute_stall_timeout()));
             if !connection.take_activity()
                 && !connection.has_unread_data()
