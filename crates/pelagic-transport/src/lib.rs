@@ -1,5 +1,5 @@
 //! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
-//! T1 to T20 that the comments cite.
+//! T1 to T19 that the comments cite.
 //!
 //! Each [`Lane`] has its own `Router`, TCP connections and thread. The protocol thread polls the Certification lane
 //! and its `Datagrams`, so a vote costs no hop between threads; that lane's handshakes run on the listener thread.
@@ -192,7 +192,6 @@ impl Transport {
                 stream_rate: AtomicU32::new(0),
                 admitted_count: AtomicU32::new(0),
                 dial_gate: DialGate::new(config.max_round_trip),
-                handshake_pacer: Default::default(),
                 runtime: runtime.clone(),
                 handshake_runtime: handshake_runtime.clone(),
                 inbox: sender,

@@ -2,8 +2,8 @@
 //!
 //! The dialer sends `PLGC`, the handshake version and the [`Purpose`]. The Noise prologue is that preamble and
 //! the genesis hash, so nodes of different chains never connect. Each handshake message follows its big-endian
-//! `u16` size. The first payload is the dialer's big-endian `u32` wire version, and a byte that is 1 if an agreement
-//! message awaits the connection. The other two are [`Announcement`]s.
+//! `u16` size. The first payload is the dialer's big-endian `u32` wire version; the other two are
+//! [`Announcement`]s.
 
 use std::sync::Arc;
 
@@ -104,11 +104,9 @@ impl Credentials {
         mut stream: TcpStream,
         purpose: Purpose,
         expected_peer_id: Option<PeerId>,
-        is_for_agreement: bool,
     ) -> Result<Session, TransportError> {
         let mut state = self.create_state(purpose, true)?;
-        let payload = [&self.version.wire.to_be_bytes()[..], &[is_for_agreement.into()]].concat();
-        let first_message = encode_message(&mut state, &payload)?;
+        let first_message = encode_message(&mut state, &self.version.wire.to_be_bytes())?;
         stream.write_all(&[&encode_preamble(purpose)[..], &first_message].concat()).await?;
         let announcement = receive_announcement(&mut stream, &mut state).await?;
         let peer_id = get_remote_peer_id(&state);
@@ -124,19 +122,15 @@ impl Credentials {
         finish_handshake(stream, state, announcement, last_message)
     }
 
-    /// Runs the listener's side, after [`read_preamble`]. Unless the connection is for agreement, `turn` precedes the arithmetic.
+    /// Runs the listener's side, after [`read_preamble`].
     pub(crate) async fn answer_handshake(
         &self,
         mut stream: TcpStream,
         purpose: Purpose,
-        turn: impl Future<Output = ()>,
     ) -> Result<Session, TransportError> {
         let mut state = self.create_state(purpose, false)?;
         let payload = receive_message(&mut stream, &mut state).await?;
         let wire_version = u32::from_be_bytes(*payload.first_chunk().ok_or(TransportError::Announcement)?);
-        if payload.get(size_of::<u32>()) != Some(&1) {
-            turn.await;
-        }
         stream
             .write_all(&encode_message(&mut state, &self.encode_announcement(purpose, wire_version))?)
             .await?;

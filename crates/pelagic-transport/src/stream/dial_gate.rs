@@ -127,17 +127,15 @@ impl DialGate {
         }
     }
 
-    /// Waits until an attempt may start. `is_urgent` applies to one after a failure, and `pause` to [`AttemptKind::First`].
+    /// Waits until an attempt may start. `is_urgent` applies to one after a failure.
     pub(super) async fn admit_attempt(
         &self,
         kind: AttemptKind,
         is_urgent: impl Fn() -> bool,
-        pause: impl Future<Output = ()>,
     ) -> DialPermit<'_> {
         let _turn = self.turns[kind as usize].lock().await;
         // So an attempt for agreement waits behind at most one other.
         let _agreement_turn = if kind == AttemptKind::First {
-            pause.await;
             Some(self.turns[AttemptKind::Agreement as usize].lock().await)
         } else {
             None
@@ -207,7 +205,7 @@ mod tests {
         let attempts = JoinSet::from_iter((0..999).map(|_| {
             let (gate, start_times) = (gate.clone(), start_times.clone());
             async move {
-                let permit = gate.admit_attempt(kind, || false, async {}).await;
+                let permit = gate.admit_attempt(kind, || false).await;
                 start_times.lock().push(origin.elapsed());
                 let duration = find_duration(start_times.lock().len() - 1);
                 sleep(duration.unwrap_or(Duration::from_secs(4))).await;
@@ -245,12 +243,12 @@ mod tests {
         let _attempts = JoinSet::from_iter((0..999).map(|_| {
             let gate = gate.clone();
             async move {
-                let _permit = gate.admit_attempt(AttemptKind::First, || false, async {}).await;
+                let _permit = gate.admit_attempt(AttemptKind::First, || false).await;
                 sleep(Duration::from_millis(220)).await;
             }
         }));
         sleep(Duration::from_millis(1)).await;
-        gate.admit_attempt(AttemptKind::Agreement, || false, async {}).await;
+        gate.admit_attempt(AttemptKind::Agreement, || false).await;
         assert_eq!(origin.elapsed(), Duration::from_millis(220));
     }
 

@@ -93,9 +93,7 @@ impl Dialer {
         if let Ok(state) = read_send_state(&stream) {
             self.router.record_round_trip(self.id, state.round_trip);
         }
-        let (purpose, is_for_agreement) =
-            (Purpose::Lane(context.lane), self.poll_plan(address)?.is_for_agreement);
-        let handshake = run_handshake(context, address, stream, purpose, Some(self.id), is_for_agreement);
+        let handshake = run_handshake(context, address, stream, Purpose::Lane(context.lane), Some(self.id));
         let result = self.run_while_needed(address, handshake).await?;
         if result.is_ok() {
             permit.record_success();
@@ -128,8 +126,7 @@ impl Dialer {
     async fn wait_for_admission(&self, address: &Arc<Address>) -> Option<DialPermit<'_>> {
         loop {
             let (kind, gate) = (self.classify_attempt(address)?, &self.router.context.dial_gate);
-            let mut admission =
-                pin!(gate.admit_attempt(kind, || self.is_urgent(), self.router.pace_handshake()));
+            let mut admission = pin!(gate.admit_attempt(kind, || self.is_urgent()));
             while self.classify_attempt(address)? == kind {
                 tokio::select! {
                     biased;
@@ -208,7 +205,7 @@ pub(crate) async fn open_session(
     let stream = connect_once(context, address).await?;
     match purpose {
         Purpose::Probe => run_probe(context, address, stream, expected_peer_id).await,
-        Purpose::Lane(_) => run_handshake(context, address, stream, purpose, expected_peer_id, false).await,
+        Purpose::Lane(_) => run_handshake(context, address, stream, purpose, expected_peer_id).await,
     }
 }
 
@@ -224,8 +221,7 @@ pub(crate) async fn run_probe(
     stream: TcpStream,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    let run_on =
-        |stream| Box::pin(run_handshake(context, address, stream, Purpose::Probe, expected_peer_id, false));
+    let run_on = |stream| Box::pin(run_handshake(context, address, stream, Purpose::Probe, expected_peer_id));
     let ip = context.network.get_remote_address(&stream).map(|remote| remote.ip().to_canonical());
     let first = run_on(stream);
     let Some(ip) = ip.filter(|ip| address.has_alternative(*ip)) else { return first.await };
@@ -248,7 +244,6 @@ async fn run_handshake(
     stream: TcpStream,
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
-    is_for_agreement: bool,
 ) -> Result<Session, TransportError> {
     let (limits, network) = (context.compute_limits(), &context.network);
     configure_socket(&stream, &limits)?;
@@ -259,8 +254,7 @@ async fn run_handshake(
     let duration = replaceable_ip.map_or(HANDSHAKE_TIMEOUT, |_| {
         HANDSHAKE_TIMEOUT.min(limits.connect_timeout / 2 * (1 << address.get_timeout_count().min(6)))
     });
-    let handshake =
-        context.credentials.initiate_handshake(stream, purpose, expected_peer_id, is_for_agreement);
+    let handshake = context.credentials.initiate_handshake(stream, purpose, expected_peer_id);
     let result = timeout(duration, handshake).await;
     if let (Some(ip), Ok(Ok(_)) | Err(_)) = (replaceable_ip, &result) {
         address.record_handshake(ip, result.is_ok());

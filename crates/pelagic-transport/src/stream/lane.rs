@@ -14,7 +14,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::dial_gate::DialGate;
-use super::handshake_pacer::HandshakePacer;
 use crate::AnnouncedCertificate;
 use crate::TransportEvent;
 use crate::datagram::StreamEvent;
@@ -58,7 +57,6 @@ pub(crate) struct LaneContext {
     pub(crate) stream_rate: AtomicU32,
     pub(crate) admitted_count: AtomicU32,
     pub(crate) dial_gate: DialGate,
-    pub(crate) handshake_pacer: HandshakePacer,
     /// Polls the established connections.
     pub(crate) runtime: Handle,
     pub(crate) handshake_runtime: Handle,

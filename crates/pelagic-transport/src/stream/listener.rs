@@ -115,13 +115,7 @@ async fn answer_handshake(
 ) -> Result<(), TransportError> {
     let stream = TcpStream::from_std(stream)?;
     configure_socket(&stream, &router.context.compute_limits())?;
-    // A probe's timeout decides whether this process keeps its identity (T12).
-    let turn = async {
-        if purpose != Purpose::Probe {
-            router.pace_handshake().await;
-        }
-    };
-    let mut session = router.context.credentials.answer_handshake(stream, purpose, turn).await?;
+    let mut session = router.context.credentials.answer_handshake(stream, purpose).await?;
     match purpose {
         Purpose::Lane(_) => router.register_session(session, Direction::Inbound, None).await,
         Purpose::Probe => router.check_announcement(&mut session, Direction::Inbound),

@@ -6,7 +6,6 @@ mod copies;
 pub(super) mod dial_gate;
 pub(super) mod dialer;
 pub(crate) mod framing;
-pub(crate) mod handshake_pacer;
 pub(super) mod lane;
 pub(super) mod listener;
 pub(super) mod router;

@@ -141,13 +141,6 @@ impl Router {
         self.context.limits.is_full_mesh && 3 * disconnected_count > admitted_count
     }
 
-    /// Delays a handshake that no agreement message awaits, if there is a certification to protect (T20).
-    pub(super) async fn pace_handshake(&self) {
-        if self.context.limits.is_full_mesh && !self.lacks_quorum() {
-            self.context.handshake_pacer.wait_for_turn(self.count_peers().0 / 2).await;
-        }
-    }
-
     /// Replaces the admitted peers.
     pub(crate) fn set_peers(self: &Arc<Self>, peers: &[(PeerId, String)]) {
         self.context.admitted_count.store(peers.len() as u32, Ordering::Relaxed);
