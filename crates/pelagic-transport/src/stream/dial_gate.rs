@@ -19,7 +19,7 @@ const MIN_WINDOW: usize = 8 * UNITS_PER_ATTEMPT;
 /// With a round trip of 110 ms, this opens 145 connections per second.
 const INITIAL_WINDOW: usize = 32 * UNITS_PER_ATTEMPT;
 const MAX_WINDOW: usize = 128 * UNITS_PER_ATTEMPT;
-/// An urgent attempt costs 1, and any other [`AttemptKind::get_cost`].
+/// An attempt costs [`AttemptKind::get_cost`].
 const RETRY_RATE: Rate = Rate { cost_per_second: 16, burst: Duration::from_secs(4) };
 /// Peers return together, so each success pays for this many attempts.
 const RETRIES_PER_SUCCESS: usize = 4;
@@ -33,13 +33,17 @@ pub(super) enum AttemptKind {
     First,
     /// One after a failure.
     Retry,
-    /// One after a refusal or several failures, in a full mesh. The peer is probably down, and dials by itself when it starts, or while it lacks a quorum.
+    /// One after a refusal or several failures. The peer is probably down or cut off, and then dials by itself when it returns.
     Absent,
 }
 
 impl AttemptKind {
-    fn get_cost(self) -> usize {
-        if self == Self::Absent { 16 } else { 4 }
+    fn get_cost(self, is_urgent: bool) -> usize {
+        match (self, is_urgent) {
+            (Self::Absent, false) => 32,
+            (Self::Absent, true) | (_, false) => 4,
+            (_, true) => 1,
+        }
     }
 }
 
@@ -86,12 +90,12 @@ impl DialBudget {
         if !delay.is_zero() {
             return Err(now + delay);
         }
-        limiter.charge_cost(now, RETRY_RATE, if is_urgent { 1 } else { kind.get_cost() });
+        limiter.charge_cost(now, RETRY_RATE, kind.get_cost(is_urgent));
         Ok(())
     }
 
     fn record_return(&mut self, now: Instant, kind: AttemptKind) {
-        self.get_limiter(kind).refund_cost(now, RETRY_RATE, RETRIES_PER_SUCCESS * kind.get_cost());
+        self.get_limiter(kind).refund_cost(now, RETRY_RATE, RETRIES_PER_SUCCESS * kind.get_cost(false));
     }
 
     fn get_limiter(&mut self, kind: AttemptKind) -> &mut RateLimiter {
@@ -231,10 +235,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn absent_peers_get_one_attempt_per_second_until_they_return() {
-        let times = list_start_times(AttemptKind::Absent, |index| TIMELY.filter(|_| index >= 104)).await;
-        assert_eq!(times[104].as_secs(), 100);
-        assert!(times[237] - times[104] < Duration::from_secs(7), "{:?}", times[237]);
+    async fn absent_peers_get_one_attempt_in_two_seconds_and_a_success_pays_for_more() {
+        let times = list_start_times(AttemptKind::Absent, |index| TIMELY.filter(|_| index >= 52)).await;
+        assert_eq!(times[52].as_secs(), 100);
+        assert!(times[185] - times[52] < Duration::from_secs(20), "{:?}", times[185]);
     }
 
     #[tokio::test(start_paused = true)]

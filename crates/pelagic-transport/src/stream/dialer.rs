@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::address::Address;
 use super::dial_gate::{AttemptKind, DialPermit};
-use super::lane::LaneContext;
+use super::lane::{LaneContext, TIMER_GRID};
 use super::router::Router;
 use super::socket::{configure_socket, read_send_state};
 use crate::error::TransportError;
@@ -60,7 +60,8 @@ impl Dialer {
     /// connection to `address`.
     async fn dial_address(&self, address: &Arc<Address>) -> Option<Result<Session, TransportError>> {
         let context = &self.router.context;
-        let (_, disconnected_count) = self.router.count_peers();
+        let admitted_count = self.router.access_table(|table| table.count_admitted());
+        let disconnected_count = admitted_count.saturating_sub(context.connected_peers.count_peers());
         let stagger =
             Duration::from_micros(fastrand::u64(STAGGER_PER_PEER_US)) * disconnected_count.max(1) as u32;
         let mut stall_changes = context.is_stalled.subscribe();
@@ -83,7 +84,8 @@ impl Dialer {
         }
         context.own_address.wait_until_checked().await;
         let permit = Box::pin(self.wait_for_admission(address)).await?;
-        if self.is_urgent() {
+        // A recovering validator has no open height, so only its connections show that it lacks a quorum.
+        if context.limits.is_full_mesh && 3 * disconnected_count > admitted_count || self.is_urgent() {
             address.reset_lookup_interval();
         }
         let stream = match Box::pin(self.connect_socket(address)).await? {
@@ -103,18 +105,21 @@ impl Dialer {
 
     /// Returns whether finality may wait for any connection.
     fn is_urgent(&self) -> bool {
-        self.router.lacks_quorum() || *self.router.context.is_stalled.borrow()
+        let context = &self.router.context;
+        context.limits.is_full_mesh && self.router.is_cut_off() || *context.is_stalled.borrow()
     }
 
     /// Returns `None` if dialing `address` must stop.
     fn classify_attempt(&self, address: &Arc<Address>) -> Option<AttemptKind> {
         let DialPlan { is_for_agreement, backoff, .. } = self.poll_plan(address)?;
+        // On the Background lane, only the other one shows a peer's return. A validator that few admit has no such sign.
+        let is_return_noticed = self.router.context.limits.is_full_mesh
+            || !self.router.has_session(&self.id) && !self.router.is_cut_off();
         Some(match backoff.count_recent_failures(Instant::now()) {
             0 if is_for_agreement => AttemptKind::Agreement,
             0 => AttemptKind::First,
             failure_count
-                if self.router.context.limits.is_full_mesh
-                    && (backoff.is_refused() || failure_count >= ABSENCE_FAILURE_COUNT) =>
+                if is_return_noticed && (backoff.is_refused() || failure_count >= ABSENCE_FAILURE_COUNT) =>
             {
                 AttemptKind::Absent
             }
@@ -125,13 +130,15 @@ impl Dialer {
     /// Waits in the gate's queue for this attempt's kind, and moves to another if a message changes that.
     async fn wait_for_admission(&self, address: &Arc<Address>) -> Option<DialPermit<'_>> {
         loop {
-            let (kind, gate) = (self.classify_attempt(address)?, &self.router.context.dial_gate);
-            let mut admission = pin!(gate.admit_attempt(kind, || self.is_urgent()));
+            let (kind, context) = (self.classify_attempt(address)?, &self.router.context);
+            let awaits_session = kind == AttemptKind::Absent && !context.limits.is_full_mesh;
+            let mut admission = pin!(context.dial_gate.admit_attempt(kind, || self.is_urgent()));
             while self.classify_attempt(address)? == kind {
                 tokio::select! {
                     biased;
                     () = self.plan_changed.notified() => {}
                     permit = &mut admission => return Some(permit),
+                    () = context.sleep_coarsely(TIMER_GRID), if awaits_session => {}
                 }
             }
         }

@@ -128,17 +128,16 @@ impl Router {
         plan
     }
 
-    /// Returns the numbers of admitted peers, and of those without a connection or session.
-    pub(super) fn count_peers(&self) -> (usize, usize) {
-        let admitted_count = self.state.lock().table.count_admitted();
-        (admitted_count, admitted_count.saturating_sub(self.context.connected_peers.count_peers()))
+    /// Returns whether most peers have no Certification session. One side of a partition has that, even without an open height.
+    pub(super) fn is_cut_off(&self) -> bool {
+        let context = &self.certification.as_deref().unwrap_or(self).context;
+        2 * (context.connected_peers.count_peers() + 1)
+            <= context.admitted_count.load(Ordering::Relaxed) as usize + 1
     }
 
-    /// Returns whether over a third of the peers have no session. A recovering validator has no open height, so only that
-    /// shows that it cannot certify.
-    pub(super) fn lacks_quorum(&self) -> bool {
-        let (admitted_count, disconnected_count) = self.count_peers();
-        self.context.limits.is_full_mesh && 3 * disconnected_count > admitted_count
+    /// Returns whether `peer` has a Certification session.
+    pub(super) fn has_session(&self, peer: &PeerId) -> bool {
+        self.certification.as_deref().unwrap_or(self).context.connected_peers.contains_peer(peer)
     }
 
     /// Replaces the admitted peers.
