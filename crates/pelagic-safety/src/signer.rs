@@ -870,15 +870,15 @@ impl Signer {
         }
         let retention = Retention::new(epochs, sharings);
         let mut next = self.acknowledged.keys().next().copied();
-        while let Some((ceremony, _)) = next {
-            if self.checkpoint.excludes_ceremony(ceremony)
-                && (retention.is_ceremony_obsolete(ceremony) || self.keys.has_share_of(ceremony))
-            {
-                self.acknowledged.retain(|(other, _), _| *other != ceremony);
+        while let Some((ceremony, _)) = &next {
+            let is_needed = !self.checkpoint.excludes_ceremony(*ceremony)
+                || (!retention.is_ceremony_obsolete(*ceremony) && !self.keys.has_share_of(*ceremony));
+            if !is_needed {
+                self.acknowledged.retain(|(other, _), _| other != ceremony);
             }
             next = self
                 .acknowledged
-                .range((Excluded((ceremony, u16::MAX)), Unbounded))
+                .range((Excluded((*ceremony, u16::MAX)), Unbounded))
                 .next()
                 .map(|(key, _)| *key);
         }
