@@ -40,3 +40,8 @@ The proposer used to wait `6 D` after its turn, so the bound does not grow by th
 - **Only `6 D` starts the download of skipped parts.** The composer had a timer of its own, which outlived its purpose.
 
 No run of the simulator showed a late height, before or after. The cluster's 7 s needs slow hosts with 28 members each.
+
+## On 24 hosts
+
+In one handoff of 400 with a third paused, before late proposers repeated less to absent members, the last endorsement came about 25 s after the first. Nobody objected, the requests for completions only declined,
+and all members together sent at most 3,600 announcements per second, averaged over 5 s. An earlier run of 400 had up to 9,000. The run of 1,000 was not repeated.
