@@ -64,7 +64,7 @@ impl<Time: Copy + Ord + Add<Duration, Output = Time> + Sub<Output = Duration>> D
 pub struct NetworkConditions {
     /// Whether its own link or host has a standing queue.
     pub is_congested: bool,
-    /// Whether a queue delays the quorum, perhaps on another host (C10).
+    /// Whether a queue or a slow signer, on any host, limits agreement (C10). Jitter does not count.
     pub is_overloaded: bool,
     /// Whether finality waits, perhaps for a peer that is not connected.
     pub is_stalled: bool,
@@ -132,12 +132,21 @@ impl Delivery {
         }
     }
 
+    /// Returns the delivery of a message of `size` bytes under `conditions`. A stream would not bypass a queue, and its
+    /// retransmissions would add to it.
+    pub fn adapt_retry(self, size: usize, conditions: NetworkConditions) -> Self {
+        match self.is_retry && conditions.is_overloaded && size <= MAX_DATAGRAM_MESSAGE_SIZE {
+            true => Self { uses_datagram: true, is_retry: false, ..self },
+            false => self,
+        }
+    }
+
     /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one
     /// of them. A queue on the way gets no second copy, which would feed it.
     pub fn count_datagrams(self, index: usize, is_in_fallback: bool, conditions: NetworkConditions) -> u8 {
         let count =
             if conditions.has_loss { self.lossy_recipient_count } else { self.copied_recipient_count };
-        let has_copy = index < count && !conditions.is_congested && !conditions.is_overloaded;
+        let has_copy = index < count && !conditions.is_overloaded;
         if self.uses_datagram { u8::from(!is_in_fallback) + u8::from(has_copy) } else { 0 }
     }
 }

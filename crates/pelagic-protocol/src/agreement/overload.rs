@@ -19,15 +19,17 @@ fn compute_quorum_delay(context: &Context) -> Duration {
     })
 }
 
-/// A view change may need every correct member, so within P6's limit no single member's queue delays one.
-fn compute_queueing_delay(context: &Context) -> Duration {
+/// Returns the delay by which the timers grow. A view change may need every correct member, so within P6's limit no single member's queue delays one.
+pub(crate) fn compute_queueing_delay(context: &Context) -> Duration {
     let own_delay = if context.is_lagging() { context.compute_shared_delay() } else { Duration::ZERO };
     compute_quorum_delay(context).max(own_delay)
 }
 
-/// Returns whether finality lags behind a queue that no jitter within `max_round_trip` explains.
-pub(crate) fn has_long_queue(context: &Context) -> bool {
-    context.is_lagging() && compute_queueing_delay(context) > context.config.max_round_trip
+/// Returns whether this validator, or in a lag the quorum, has a queue that second copies would feed. Jitter is none.
+pub(crate) fn has_standing_queue(context: &Context) -> bool {
+    let (max_round_trip, jitter) = (context.config.max_round_trip, context.compute_jitter());
+    context.get_queueing_delay() > max_round_trip / 5 + jitter
+        || context.is_lagging() && compute_quorum_delay(context) > max_round_trip / 2 + jitter
 }
 
 /// Returns whether additional messages would lengthen a queue, of this validator or of one that the quorum needs.
@@ -43,7 +45,8 @@ pub(crate) fn is_backlogged(context: &Context) -> bool {
 }
 
 /// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
-/// delay were part of `max_round_trip`.
+/// delay were part of `max_round_trip`. In a lag, a short one grows by twice the queueing delay, since a signature and its
+/// outcome wait in the same queues whatever the delay.
 pub(crate) fn poll_scaled_delay(
     context: &mut Context,
     timer: Timer,
@@ -54,9 +57,14 @@ pub(crate) fn poll_scaled_delay(
         return false;
     }
     let max_round_trip = context.config.max_round_trip;
-    let factor = (1.0 + compute_queueing_delay(context).div_duration_f64(max_round_trip)).min(MAX_FACTOR);
+    let queueing_delay = compute_queueing_delay(context);
+    let mut scaled_delay =
+        delay.mul_f64((1.0 + queueing_delay.div_duration_f64(max_round_trip)).min(MAX_FACTOR));
+    if context.is_lagging() && !delay.is_zero() {
+        scaled_delay = scaled_delay.max(delay + queueing_delay.min(max_round_trip) * 2);
+    }
     // The queue may drain before the scaled deadline.
-    context.poll_deadline(timer, (start + delay.mul_f64(factor)).min(context.now + max_round_trip / 5))
+    context.poll_deadline(timer, (start + scaled_delay).min(context.now + max_round_trip / 5))
 }
 
 #[cfg(test)]

@@ -178,6 +178,11 @@ impl CongestionSignal {
         self.compute_quantile(now, 4)
     }
 
+    /// Returns by how much the median exceeds the lowest recent sample. A standing queue raises both.
+    pub fn compute_jitter(&self, now: Duration) -> Duration {
+        self.compute_queueing_delay(now) - self.compute_quantile(now, usize::MAX)
+    }
+
     /// Returns the recent sample above the lowest `1 / divisor` of them.
     fn compute_quantile(&self, now: Duration, divisor: usize) -> Duration {
         let mut delays = Vec::with_capacity(MEDIAN_PEER_COUNT);

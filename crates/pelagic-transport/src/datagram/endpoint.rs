@@ -352,6 +352,7 @@ impl Endpoint {
         delivery: Delivery,
     ) {
         self.conditions.has_loss = self.loss_detector.has_recent_loss(now);
+        let delivery = delivery.adapt_retry(payload.len(), self.conditions);
         let compressed = self.compressor.compress_message(now, &payload);
         let needs_stream = |recipient: &(usize, PeerId)| {
             self.route_message(now, *recipient, &payload, compressed.as_ref(), delivery)

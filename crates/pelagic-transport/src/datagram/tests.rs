@@ -214,14 +214,14 @@ fn repeated_and_impossible_control_messages_add_no_samples_or_traffic() {
 }
 
 #[test]
-fn sends_a_signature_twice_unless_congested_and_delivers_it_once() {
+fn sends_a_signature_twice_unless_overloaded_and_delivers_it_once() {
     let mut pair = Pair::connect();
     assert_eq!([SIGNATURE, OUTCOME].map(|delivery| pair.send_message(0, delivery)), [(2, 0), (1, 0)]);
     assert_eq!(pair.count_inputs(1).0, 2);
-    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, ..Default::default() });
+    pair.endpoints[0].set_conditions(NetworkConditions { is_overloaded: true, ..Default::default() });
     assert_eq!(
         [SIGNATURE, RETRY, SIGNATURE].map(|delivery| pair.send_message(0, delivery)),
-        [(1, 0), (0, 1), (1, 0)]
+        [(1, 0), (1, 0), (1, 0)]
     );
 }
 

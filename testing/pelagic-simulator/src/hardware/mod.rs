@@ -257,6 +257,7 @@ impl PacketNetwork {
             let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
             let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
             let size = if uses_datagrams { compute_message_size(&group[0].payload) } else { 0 };
+            let delivery = delivery.map(|delivery| delivery.adapt_retry(group[0].payload.len(), conditions));
             for (index, Envelope { recipient, lane, payload, .. }) in group.iter().enumerate() {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
                 let sent_at = self.connect_stream(cluster, id).signature_sent_at;

@@ -31,6 +31,7 @@ mod seeds;
 mod segments;
 mod short_rounds;
 mod slow_hosts;
+mod slow_signers;
 mod stalling_sources;
 mod support;
 mod trials;

@@ -35,7 +35,7 @@ use vote_queue::VoteQueue;
 
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Instance, Proposal, StableProposer, ViewId};
-use crate::agreement::overload::{has_long_queue, is_backlogged, is_overloaded};
+use crate::agreement::overload::{has_standing_queue, is_backlogged, is_overloaded};
 use crate::ceremony::reconfiguration::list_entry_candidates;
 use crate::context::Context;
 use crate::io::Event;
@@ -48,7 +48,7 @@ const MAX_ATTACHED_OUTCOMES: usize = 3;
 const JOINING_HEIGHT_COUNT: u64 = 2;
 /// In a shorter backlog, too few outcomes arrive together to verify faster in a batch than with their hints.
 const MIN_BATCHED_BACKLOG: u64 = 16;
-/// The depth until this process has seen a height become final. Without standing collectors, each costs several times more.
+/// The depth until this process has seen its collectors work. Without standing collectors, each costs several times more.
 const FIRST_DEPTH: u64 = 4;
 
 #[derive(Default)]
@@ -61,11 +61,12 @@ pub(crate) struct Certifier {
     /// When `final_height` last rose.
     finalized_at: Duration,
     admission: Admission,
-    is_lagging: bool,
     /// The heights whose blocks have waited outside the pipeline for a view change.
     delayed_heights: BTreeSet<Height>,
     /// The final height when this process first could sign.
     recovered_height: Option<Height>,
+    /// Whether the committee had standing collectors then, and so has kept running.
+    has_found_collectors: bool,
     /// The outcomes of the last batch of messages, by position and step, until their messages are handled.
     verified_outcomes: BTreeMap<(Position, Step), VerifiedOutcome>,
     /// Certificates of long final heights, with their senders.
@@ -243,11 +244,22 @@ impl Certifier {
         self.positions.values().any(PositionState::is_stalled)
     }
 
-    /// Returns whether the retries of the lowest height have brought neither an outcome nor a notice.
+    /// Returns whether the retries of the lowest height have brought no answer, and no queue explains that.
     pub fn is_unanswered(&self, context: &Context) -> bool {
-        let position = Position::Height(self.final_height + 1);
-        self.positions.get(&position).is_some_and(PositionState::is_stalled)
-            && !self.collector.is_source_waiting(context, position)
+        self.find_lowest_state().is_some_and(PositionState::has_failed_attempt)
+            && !self.collector.is_source_waiting(context, Position::Height(self.final_height + 1))
+            && !is_overloaded(context)
+    }
+
+    /// Returns whether a queue or a slow signer delays finality, so that second copies would only add to its load.
+    pub fn is_short_of_capacity(&self, context: &Context) -> bool {
+        self.collector.is_saturated()
+            || self.collector.has_slow_signer(context.now)
+            || has_standing_queue(context)
+    }
+
+    fn find_lowest_state(&self) -> Option<&PositionState> {
+        self.positions.get(&Position::Height(self.final_height + 1))
     }
 
     /// Sends `peer` again what its previous connection may have lost. A queue may have closed that, and a whole backlog
@@ -269,9 +281,9 @@ impl Certifier {
     /// Returns the highest height whose signatures are repeated. A repetition above it would only lengthen a queue, which
     /// the probes do not show if none gets through.
     fn find_max_repeated_height(&self, context: &Context) -> Height {
-        let lowest = self.positions.get(&Position::Height(self.final_height + 1));
-        let is_queued =
-            self.is_lagging && lowest.is_some_and(PositionState::is_stalled) || has_long_queue(context);
+        let lacks_votes = |state: &PositionState| state.is_stalled() && state.find_vote_times().is_none();
+        let is_queued = context.is_lagging() && self.find_lowest_state().is_some_and(lacks_votes)
+            || self.collector.is_saturated();
         self.final_height + if is_queued { 1 + JOINING_HEIGHT_COUNT } else { u64::MAX }
     }
 
@@ -373,24 +385,30 @@ impl Certifier {
         let limits = context.height_limits;
         let admitted_depth = self.admission.compute_depth(context, final_height);
         // Short rounds fill the pipeline long before `lag_depth`, and its timers must then follow the queue (C10).
-        let max_pending_count = if self.is_lagging { limits.steady_depth } else { limits.lag_depth }
+        let max_pending_count = if context.is_lagging() { limits.steady_depth } else { limits.lag_depth }
             .min(admitted_depth.max(limits.min_pipeline_depth));
         let max_count = (max_pending_count + 1).max(limits.window_size);
         let pending_count = replica.get_blocks().measure_branches(final_height + 1, max_count);
-        self.is_lagging = pending_count > max_pending_count;
-        context.set_lagging(self.is_lagging);
+        let is_lagging = pending_count > max_pending_count;
+        context.set_lagging(is_lagging);
         self.collector.update_saturation(context);
+        if self.recovered_height.is_none() {
+            self.has_found_collectors =
+                self.collector.has_standing_collector(context.get_certifying_committee());
+        }
+        let has_collectors = self.has_found_collectors
+            && self.find_lowest_state().is_some_and(|state| state.find_vote_times().is_some());
         // A recovery can end below heights that were final before it.
         let is_first_height = final_height
             <= *self.recovered_height.get_or_insert(replica.get_ledger().get_highest_final_height());
-        let run_length = if self.is_lagging {
+        let run_length = if is_lagging {
             compute_run_length(replica.get_schedule().round_interval, pending_count, admitted_depth)
         } else {
             1
         };
-        context.set_batching(self.is_lagging && pending_count >= MIN_BATCHED_BACKLOG);
-        let pipeline_depth = match is_first_height {
-            true if self.is_lagging => 1,
+        context.set_batching(is_lagging && pending_count >= MIN_BATCHED_BACKLOG);
+        let pipeline_depth = match is_first_height && !has_collectors {
+            true if is_lagging => 1,
             true => admitted_depth.min(FIRST_DEPTH),
             false => self.admission.admit_runs(final_height, admitted_depth, pending_count, run_length),
         };
@@ -456,13 +474,8 @@ impl Certifier {
                 } else if certified.is_none() {
                     votes.record_wait(context);
                 }
-                let has_expired = depth == 1
-                    && collector.may_retry(context, id.get_position())
-                    && state.poll_retry(
-                        context,
-                        replica,
-                        self.finalized_at + collector.get_run_delay(context),
-                    );
+                let has_expired =
+                    depth == 1 && state.poll_retry(context, replica, collector, self.finalized_at);
                 state.poll_source_timeout(context, collector, depth == 1);
                 let is_retry = has_expired || is_joint_retry && depth <= 1 + JOINING_HEIGHT_COUNT;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
@@ -520,7 +533,7 @@ impl Certifier {
         state.open_position(context, collector, &instance);
         state.allow_repetitions(true);
         state.run_consensus(context, replica, collector, &instance, &mut StableProposer::default());
-        let has_expired = state.poll_retry(context, replica, Duration::ZERO);
+        let has_expired = state.poll_retry(context, replica, collector, Duration::ZERO);
         state.send_signatures(context, replica, collector, &instance, &[], has_expired);
     }
 

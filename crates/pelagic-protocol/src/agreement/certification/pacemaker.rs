@@ -8,6 +8,8 @@ use crate::timer::Timer;
 
 /// From this many expiries, a position counts as stalled.
 const STALL_EXPIRY_COUNT: u32 = 2;
+/// The notices of a source postpone every attempt up to this expiry, and then all but those of each power of two.
+const FIRST_FORCED_EXPIRY: u32 = 4;
 /// How often the interval between retries doubles at most.
 const MAX_DOUBLING_COUNT: u32 = 2;
 
@@ -17,6 +19,10 @@ pub(super) struct Pacemaker {
     started_at: Option<Duration>,
     expiry_count: u32,
     attempt: u32,
+    /// Whether the timer has expired since the last attempt and outcome.
+    is_overdue: bool,
+    /// The steps that had an outcome at the last poll.
+    step_count: u8,
 }
 
 impl Pacemaker {
@@ -25,10 +31,11 @@ impl Pacemaker {
         self.started_at.get_or_insert(now);
     }
 
-    /// Returns whether a new attempt starts. The last height became final at `finalized_at`, and `step_count` steps have
+    /// Returns whether the timer expires. The lower heights last made progress at `progress_at`, and `step_count` steps have
     /// an outcome.
-    pub fn poll_expiry(&mut self, context: &mut Context, finalized_at: Duration, step_count: u8) -> bool {
+    pub fn poll_expiry(&mut self, context: &mut Context, progress_at: Duration, step_count: u8) -> bool {
         let Some(started_at) = self.started_at else { return false };
+        self.is_overdue &= std::mem::replace(&mut self.step_count, step_count) == step_count;
         let delay = match self.expiry_count {
             // Each completed step leaves one round trip less to do after the retry.
             0 => context.config.retry_delay * (7 + 3 * u32::from(step_count)) / 10,
@@ -41,16 +48,27 @@ impl Pacemaker {
         let has_waited_for_parent = step_count > 0 || is_backlogged(context);
         let parent_delay =
             if has_waited_for_parent { context.config.min_retry_interval } else { Duration::ZERO };
-        if !poll_scaled_delay(context, Timer::Agreement, finalized_at, parent_delay) {
+        if !poll_scaled_delay(context, Timer::Agreement, progress_at, parent_delay) {
             return false;
         }
         context.set_timer(Timer::Agreement, context.now + context.config.min_retry_interval);
-        *self = Self {
-            started_at: Some(context.now),
-            expiry_count: self.expiry_count + 1,
-            attempt: self.attempt + 1,
-        };
+        (self.started_at, self.expiry_count, self.is_overdue) =
+            (Some(context.now), self.expiry_count + 1, true);
         true
+    }
+
+    /// Returns whether an attempt starts. No backup can help while the source lacks signatures, but it may be lying.
+    pub fn poll_attempt(&mut self, is_source_waiting: bool) -> bool {
+        let is_forced = self.expiry_count >= FIRST_FORCED_EXPIRY && self.expiry_count.is_power_of_two();
+        let starts = self.is_overdue && (!is_source_waiting || is_forced);
+        self.is_overdue &= !starts;
+        self.attempt += u32::from(starts);
+        starts
+    }
+
+    /// Returns whether the next attempt waits only for the notices to end.
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
     }
 
     /// Joins the retry of a lower height, whose collectors have probably failed for the same reason.
@@ -60,6 +78,16 @@ impl Pacemaker {
 
     pub fn get_attempt(&self) -> u32 {
         self.attempt
+    }
+
+    /// Returns whether the timer has expired, or the position has joined a retry.
+    pub fn is_late(&self) -> bool {
+        self.expiry_count > 0 || self.attempt > 0
+    }
+
+    /// Returns whether an attempt has not helped.
+    pub fn has_failed_attempt(&self) -> bool {
+        self.is_stalled() && self.attempt > 1
     }
 
     pub fn is_stalled(&self) -> bool {

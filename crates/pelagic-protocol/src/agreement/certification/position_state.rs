@@ -10,7 +10,7 @@ use pelagic_safety::finality::Epoch;
 use pelagic_safety::{Delivery, SigningRequest};
 use pelagic_types::bytes::Hash;
 use pelagic_types::identifiers::{InstanceId, PeerId, Position, View};
-use pelagic_types::message::AgreementMessage;
+use pelagic_types::message::{AgreementMessage, MAX_SOURCE_COUNT};
 use pelagic_types::report::Step;
 use pelagic_types::statement::{Value, Vote};
 
@@ -18,7 +18,7 @@ use super::pacemaker::Pacemaker;
 use super::variants::Variants;
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Consensus, Instance, StableProposer};
-use crate::agreement::overload::{has_long_queue, is_backlogged};
+use crate::agreement::overload::is_backlogged;
 use crate::context::Context;
 use crate::io::Event;
 use crate::replica::{Replica, VerifiedOutcome};
@@ -26,6 +26,8 @@ use crate::timer::Timer;
 
 /// For how many times `max_round_trip` a source that lacks votes keeps view 0 from expiring (C12).
 const MAX_HOLD_ROUND_TRIP_COUNT: u32 = 4;
+/// The same for a member without a share. Its timeout would end the view without the signers that the certificate needs.
+const SHARELESS_HOLD_ROUND_TRIP_COUNT: u32 = 16;
 /// P6's limit.
 const MIN_REPORTED_DELAY: Duration = Duration::from_secs(2);
 
@@ -61,10 +63,7 @@ fn list_signing_sharings(epoch: &Epoch, replica: &Replica, pacemaker: &Pacemaker
     let keys = replica.get_signer().get_keys();
     let mut held = epoch.get_live_sharings().iter().copied().filter(|root| keys.has_share(root));
     let (oldest, newest) = (held.next(), held.next_back());
-    if newest.is_some()
-        && newest == replica.get_preferences().exclusive_sharing
-        && pacemaker.get_attempt() == 0
-    {
+    if newest.is_some() && newest == replica.get_preferences().exclusive_sharing && !pacemaker.is_late() {
         Vec::from_iter(newest)
     } else if epoch.is_refreshed_sharing_enabled || pacemaker.is_stalled() {
         newest.into_iter().chain(oldest).collect()
@@ -172,14 +171,33 @@ impl PositionState {
         self.pacemaker.is_stalled()
     }
 
-    /// Returns whether the retry timer has expired.
-    pub fn poll_retry(&mut self, context: &mut Context, replica: &Replica, finalized_at: Duration) -> bool {
+    pub fn has_failed_attempt(&self) -> bool {
+        self.pacemaker.has_failed_attempt()
+    }
+
+    /// Returns whether a retry is due. The last height became final at `finalized_at`.
+    pub fn poll_retry(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        collector: &mut Collector,
+        finalized_at: Duration,
+    ) -> bool {
         let Some(instance) = self.instance else { return false };
-        let step_count = match replica.find_certified(instance.get_position()) {
+        let position = instance.get_position();
+        if collector.is_quorum_missing(context, position) {
+            return false;
+        }
+        let step_count = match replica.find_certified(position) {
             Some(_) => 2,
             None => replica.get_signer().get_state(&instance).iterate_quorum_values().next().is_some().into(),
         };
-        self.pacemaker.poll_expiry(context, finalized_at, step_count)
+        let progress_at = collector.extend_by_progress(context, position, finalized_at);
+        if self.pacemaker.poll_expiry(context, progress_at, step_count) && self.is_stalled() {
+            collector.clear_quarantine();
+        }
+        self.pacemaker.is_overdue()
+            && self.pacemaker.poll_attempt(collector.poll_source_wait(context, position, self.is_stalled()))
     }
 
     /// Starts over with more targets if the outcome of the newest step is late (C7). The position `is_lowest` if no
@@ -191,7 +209,7 @@ impl PositionState {
         {
             self.forget_recipient(peer);
         }
-        if collector.poll_timeout(context, position, is_lowest) {
+        if collector.poll_timeout(context, position, is_lowest, self.pacemaker.is_overdue()) {
             self.sent.clear();
             self.has_source_timed_out = true;
         }
@@ -214,8 +232,6 @@ impl PositionState {
         let view = replica.get_signer().get_state(&instance.id).rules.get_view();
         let has_fork = view > View(0) || instance.candidates.len() != 1;
         collector.record_view(context, position, view, has_fork && !self.timeout_values.is_empty());
-        let random_peers =
-            if is_retry { self.start_retry(context, replica, collector, instance) } else { Vec::new() };
 
         let state = replica.get_signer().get_state(&instance.id);
         let first = certificate.or_else(|| state.get_current_quorum().cloned().map(VerifiedOutcome::Quorum));
@@ -224,6 +240,8 @@ impl PositionState {
             (Some(_), Position::Height(_)) => Step::Sign,
             _ => Step::Vote,
         };
+        let random_peers =
+            if is_retry { self.start_retry(context, replica, collector, instance, step) } else { Vec::new() };
         let targets = collector.list_targets(context, position, step).into_iter();
         let mut targets = Vec::from_iter(targets.map(|index| instance.committee.get_peer(index)));
         let variants =
@@ -262,10 +280,6 @@ impl PositionState {
             let signatures = vote.into_iter().chain(timeout).chain(sibling_timeouts);
             requests.extend(signatures.map(|request| (request, targets.clone())));
         }
-        if is_retry && matches!(position, Position::Height(_)) {
-            // The signatures for one recipient share a packet.
-            collector.record_retry(context, requests.first().map_or(0, |(_, recipients)| recipients.len()));
-        }
         let is_retry = std::mem::take(&mut self.has_source_timed_out) || is_retry;
         self.send_requests(context, replica, collector, requests, (position, step), is_retry);
     }
@@ -286,15 +300,11 @@ impl PositionState {
         let mut output =
             self.consensus.advance_instance(context, replica.get_signer_mut(), instance, stable_proposer);
         let view = replica.get_signer().get_state(&id).rules.get_view();
-        let hold_end =
-            self.opened_at.unwrap_or_default() + context.config.max_round_trip * MAX_HOLD_ROUND_TRIP_COUNT;
         if instance.candidates.len() == 1
             && view == View(0)
             && self.timeout_values.is_empty()
             && !output.timeout_values.is_empty()
-            && (self.is_held && has_long_queue(context)
-                || collector.is_source_waiting(context, position)
-                    && !context.poll_deadline(Timer::Agreement, hold_end))
+            && self.poll_view_hold(context, replica, collector, position)
         {
             output.timeout_values.clear();
         }
@@ -323,30 +333,61 @@ impl PositionState {
         }
     }
 
+    /// Returns whether an expired view 0 with one candidate goes on, because its missing votes are probably only late.
+    fn poll_view_hold(
+        &self,
+        context: &mut Context,
+        replica: &Replica,
+        collector: &Collector,
+        position: Position,
+    ) -> bool {
+        let lacks_share = |epoch| list_signing_sharings(epoch, replica, &self.pacemaker).is_empty();
+        let round_trip_count = match position {
+            _ if self.is_held && collector.is_saturated() => return true,
+            Position::Height(_) if replica.find_epoch(position).is_some_and(lacks_share) => {
+                SHARELESS_HOLD_ROUND_TRIP_COUNT
+            }
+            _ if collector.is_source_waiting(context, position) => MAX_HOLD_ROUND_TRIP_COUNT,
+            _ => return false,
+        };
+        let hold_end = self.opened_at.unwrap_or_default() + context.config.max_round_trip * round_trip_count;
+        !context.poll_deadline(Timer::Agreement, hold_end)
+    }
+
     /// Starts over with the targets, which answer with their variants, and may make this validator a backup.
-    /// Returns the further recipients of the retry.
+    /// Returns the further recipients of the retry of `step`. Without a budget, it reaches only the first targets.
     fn start_retry(
         &mut self,
         context: &mut Context,
         replica: &Replica,
         collector: &mut Collector,
         instance: &Instance<'_>,
+        step: Step,
     ) -> Vec<PeerId> {
         self.pacemaker.join_retry();
-        (self.sent, self.variants) = Default::default();
+        self.variants = Variants::default();
         let (position, attempt) = (instance.id.get_position(), self.pacemaker.get_attempt());
         context.report_event(Event::Retried { attempt });
-        if self.pacemaker.is_stalled() {
-            collector.clear_quarantine();
-        } else if is_backlogged(context) {
-            // The others' tickets suffice if this member errs, so finality need not lag.
+        // The tickets of the others suffice, if this member cannot sign or errs about a queue.
+        if !self.has_signed(step)
+            || is_backlogged(context) && !self.has_failed_attempt()
+            || !collector.may_add_targets(context, position)
+        {
+            let targets = collector.list_targets(context, position, step).into_iter();
+            for index in targets.take(context.config.collector_count + MAX_SOURCE_COUNT) {
+                self.forget_recipient(instance.committee.get_peer(index));
+            }
             return Vec::new();
         }
+        self.sent.clear();
         if collector
             .start_attempt(context, position, attempt, |claim| replica.get_signer().create_ticket(claim))
         {
             broadcast_newest_outcomes(context, replica, instance);
         }
+        // The signatures for one recipient share a packet.
+        let target_count = collector.list_targets(context, position, step).len();
+        collector.record_retry(context, target_count + context.config.retry_fan_out);
         context.sample_peers(instance.committee.iterate_peers(), context.config.retry_fan_out)
     }
 

@@ -6,10 +6,13 @@ use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::Step;
 
 use super::Certifier;
-use crate::agreement::collector::{MIN_RUN_LENGTH, Repetition};
+use crate::agreement::collector::Repetition;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::timer::Timer;
+
+/// A collector asks for fewer higher signatures by itself.
+const MIN_RUN_LENGTH: u64 = 4;
 
 impl Certifier {
     /// Takes in that the collector `sender` lacks signatures. A request also repeats the highest signature of its step,
@@ -20,14 +23,12 @@ impl Certifier {
         }
         let Wait { height, step, .. } = wait;
         let mut higher = self.positions.range(Position::Height(height)..).rev();
-        let highest = higher
-            .find_map(|(position, state)| match position {
-                Position::Height(other) if *other >= height + MIN_RUN_LENGTH && state.has_signed(step) => {
-                    Some(*other)
-                }
-                _ => None,
-            })
-            .filter(|_| !self.collector.is_saturated());
+        let highest = higher.find_map(|(position, state)| match position {
+            Position::Height(other) if *other >= height + MIN_RUN_LENGTH && state.has_signed(step) => {
+                Some(*other)
+            }
+            _ => None,
+        });
         for position in [height].into_iter().chain(highest).map(Position::Height) {
             if let Some(state) = self.positions.get_mut(&position)
                 && state.may_repeat_signature(context, sender, step)

@@ -49,6 +49,8 @@ pub(super) struct Collection {
     /// What each peer has been sent again at its request (C12).
     pub repetitions: BTreeSet<(PeerId, Repetition)>,
     pub has_reviewed_voters: bool,
+    /// Whether a collector has sent a variant.
+    pub has_variant: bool,
     /// The message that announced this validator as a backup.
     pub ticket: Option<AgreementMessage>,
     /// When this validator, as a backup, next says that it lacks a quorum (C8).
@@ -107,6 +109,7 @@ impl Collection {
             phase: (View(0), false),
             repetitions: BTreeSet::new(),
             has_reviewed_voters: false,
+            has_variant: false,
             ticket: None,
             next_backup_notice_at: None,
         }
@@ -168,7 +171,7 @@ impl Collection {
     }
 
     /// Returns whether so many members have named this validator as a source of `step` that a correct one has (C7).
-    fn is_proxy(&self, step: Step) -> bool {
+    pub fn is_proxy(&self, step: Step) -> bool {
         self.outcomes.subscribers[step as usize].len() >= self.committee.get_weak_quorum()
     }
 
@@ -216,7 +219,8 @@ impl Collection {
                 (None, _) => {
                     let is_due = hedge.poll_witness_delay(context);
                     // On busy hosts every collector is late, and each further one adds a signature per member.
-                    let is_promoted = is_due && !hedge.has_new_neighbor(context);
+                    let is_promoted =
+                        is_due && !hedge.has_new_neighbor(context) && !hedge.has_busy_source(context);
                     (
                         is_due.then(|| group.signatures.clone()),
                         is_promoted.then_some(Promotion::StandingCollector),
@@ -300,6 +304,13 @@ impl Hedge<'_> {
             || self.has_new_neighbor(context)
     }
 
+    /// Returns whether a standing collector has delivered the last outcome, and a queue explains its delay. A further one
+    /// would add to that queue.
+    fn has_busy_source(&self, context: &Context) -> bool {
+        let deliverer = self.sources.get_deliverer(self.step);
+        deliverer.is_some_and(|peer| self.standing.contains_peer(self.step, &peer)) && is_overloaded(context)
+    }
+
     /// Returns whether `delay` has passed, and this validator's turn among the targets has come.
     fn poll_turn(&self, context: &mut Context, delay: Duration) -> bool {
         let Self { collection, standing, step, .. } = *self;
@@ -368,7 +379,10 @@ impl Hedge<'_> {
             let may_lead = self.is_standing(context) || !self.has_new_neighbor(context);
             (!has_proposer && may_lead && !standing.is_leader(context)).then_some(Promotion::Leader)
         } else {
-            let is_witness = view == View(0) && !self.is_standing(context) && !self.has_neighbor(context);
+            let is_witness = view == View(0)
+                && !self.is_standing(context)
+                && !self.has_neighbor(context)
+                && !self.has_busy_source(context);
             (is_witness && self.poll_witness_delay(context)).then_some(Promotion::StandingCollector)
         };
         ((is_due || has_timeouts).then(|| signatures.to_vec()), promotion)

@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use budget::Budget;
+use budget::RetryBudget;
 use collection::{Collection, DueSubject, Promotion, get_block_vote};
 use combination::Combination;
 use pelagic_types::bytes::Hash;
@@ -39,13 +39,13 @@ use pelagic_types::report::Step;
 use proxy::Proxy;
 use recipients::Subscriptions;
 use repair::Repair;
-pub(super) use repair::{MIN_RUN_LENGTH, Repetition};
+pub(super) use repair::Repetition;
 use sources::Sources;
 use standing::{StandingCollectors, find_round_trip, is_distant, is_nearby};
 use suspects::Suspects;
 use targets::Width;
 
-use crate::agreement::overload::has_long_queue;
+use crate::agreement::overload::compute_queueing_delay;
 use crate::context::Context;
 use crate::replica::{Progress, VerifiedOutcome};
 use crate::timer::Timer;
@@ -53,8 +53,6 @@ use crate::timer::Timer;
 /// A height is queued if it opens while this many lower ones await their vote quorum. At the chain's own pace a longer
 /// wait would add to every height without a prompt leader, and so sustain the lag.
 const MIN_QUEUED_HEIGHT_COUNT: usize = 2;
-/// The depth keeps a saturated pipeline at least this many times `max_round_trip` long (C9).
-const SATURATED_ROUND_TRIP_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Collector {
@@ -67,9 +65,9 @@ pub(crate) struct Collector {
     subscriptions: Subscriptions,
     combination: Combination,
     repair: Repair,
-    timeout_budget: Budget,
-    widening_budget: Budget,
-    retry_budget: Budget,
+    budget: RetryBudget,
+    /// Until when a signer counts as slow.
+    slow_signer_until: Duration,
     /// Whether the present lag has shown that capacity limits it, and not the round trips.
     is_saturated: bool,
     /// When a height last became final.
@@ -104,23 +102,26 @@ impl Collector {
     /// so a pause of the chain ends none (C11).
     pub fn close_positions(&mut self, context: &Context, is_open: impl Fn(&Position) -> bool) {
         let closed = self.collections.extract_if(.., |position, _| !is_open(position));
-        if closed.filter(|(position, _)| matches!(position, Position::Height(_))).count() > 0 {
+        let height_count = closed.filter(|(position, _)| matches!(position, Position::Height(_))).count();
+        if height_count > 0 {
+            self.budget.record_finalization(context, height_count);
             self.standing.remove_expired(std::mem::replace(&mut self.finalized_at, context.now));
         }
     }
 
     /// A saturation lasts until finality no longer lags, since the sole collectors then hide the queue from the probes (C10).
     pub fn update_saturation(&mut self, context: &Context) {
-        self.is_saturated = context.is_lagging() && self.is_saturated || has_long_queue(context);
+        self.is_saturated = context.is_lagging()
+            && (self.is_saturated || compute_queueing_delay(context) > context.config.max_round_trip);
     }
 
     pub fn is_saturated(&self) -> bool {
         self.is_saturated
     }
 
-    /// Returns how much longer the lowest height waits for an outcome, since a saturated link or thread works on whole runs.
-    pub fn get_run_delay(&self, context: &Context) -> Duration {
-        context.config.max_round_trip * SATURATED_ROUND_TRIP_COUNT * u32::from(self.is_saturated)
+    /// Returns whether a member of `committee` is a standing collector of any step.
+    pub fn has_standing_collector(&self, committee: &Committee) -> bool {
+        Step::VALUES.iter().any(|step| self.standing.iterate_indices(*step, committee).next().is_some())
     }
 
     pub fn retain_sharings(&mut self, live_sharings: &[Hash]) {

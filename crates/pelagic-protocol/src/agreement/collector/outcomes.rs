@@ -154,6 +154,7 @@ impl Collector {
         self.suspects.record_copy(context.now, position, step, sender);
         if matches!(position, Position::Height(_)) {
             self.standing.trials.record_variant(context);
+            self.collections.entry(position).and_modify(|collection| collection.has_variant = true);
         }
         self.include_all_members(context, position);
     }
@@ -188,6 +189,7 @@ impl Collector {
         self.standing.record_delivery(context.now, step, &sender);
         self.sources.set_deliverer(step, sender);
         self.sources.set_delivery(step, position, context.now);
+        self.review_suspicion(context, position, step, sender);
     }
 
     /// Records that `sender` has sent a further copy. It replaces a deliverer that is no standing collector, and one that
@@ -196,6 +198,7 @@ impl Collector {
         self.standing.record_delivery(context.now, step, &sender);
         self.suspects.record_copy(context.now, position, step, sender);
         self.proxies[step as usize].record_copy(context, position, sender, false);
+        self.review_suspicion(context, position, step, sender);
         let Some(deliverer) = self.sources.get_deliverer(step) else { return };
         let Some(delivered_at) = self.sources.find_delivery_time(step, position) else { return };
         let measure_round_trip = |peer| find_round_trip(context, peer).unwrap_or(Duration::MAX);

@@ -2,8 +2,7 @@
 //! members, and tells the others that more collectors would not help.
 //!
 //! A silent member may be slow, or may have lost a whole run of outcomes. Only it knows which, so the collector offers
-//! its outcomes, and the member asks for those that it lacks. A saturated link would drop such a run again, so it is
-//! repaired one height at a time.
+//! its outcomes, and the member asks for those that it lacks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,21 +11,19 @@ use pelagic_types::identifiers::{Height, PeerId, Position};
 use pelagic_types::message::{MAX_REQUESTED_OUTCOME_COUNT, Message, Wait};
 use pelagic_types::report::Step;
 
-use super::budget::{Budget, REQUEST_LIMIT, RETRY_LIMIT};
+use super::budget::{Budget, OFFER_LIMIT, REQUEST_LIMIT};
 use super::collection::Collection;
 use super::recipients::Source;
 use super::standing::is_distant;
 use super::{Collector, timeouts::AwaitedOutcome};
-use crate::agreement::overload::{has_long_queue, poll_scaled_delay};
+use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
 use crate::context::Context;
 use crate::timer::Timer;
 
-/// After this many times `max_round_trip` without progress, the members' retries take over.
+/// After this many times `max_round_trip` without progress, the members' retries take over the repair.
 const MAX_WAIT_ROUND_TRIP_COUNT: u32 = 12;
 /// How often a collector asks for the signatures of one step of a height.
 const MAX_REQUEST_COUNT: u32 = 6;
-/// Fewer higher heights are repaired one at a time, which sends nothing in vain.
-pub(crate) const MIN_RUN_LENGTH: u64 = 4;
 
 /// What a peer asks for again at one position.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,15 +77,15 @@ impl Collector {
     /// Sends the notices and requests that are due.
     pub fn repair_steps(&mut self, context: &mut Context) {
         self.collections.values_mut().for_each(|collection| send_backup_notice(context, collection));
-        let steps = Step::VALUES.map(|step| self.standing.contains_peer(step, &context.own_peer));
+        // A restart makes a collector forget its lease, but not the members that name it.
+        let steps = Step::VALUES.map(|step| {
+            self.standing.contains_peer(step, &context.own_peer)
+                || self.collections.values().any(|collection| collection.is_proxy(step))
+        });
         let awaited = Vec::from_iter(self.collections.iter().filter_map(|(position, collection)| {
             let Position::Height(height) = position else { return None };
             Some((*height, collection.awaited.filter(|awaited| steps[awaited.step as usize])?))
         }));
-        // No outcome times out in such a queue, and a missing signature is probably in it.
-        if !awaited.is_empty() && has_long_queue(context) {
-            return;
-        }
         // By step, whether no lower height awaits it.
         let mut is_first = [true; Step::COUNT];
         for (height, awaited) in awaited {
@@ -96,15 +93,15 @@ impl Collector {
             let delay = self.sources.compute_repair_delay(context, awaited.step);
             let near_delay = self.sources.compute_near_repair_delay(context, awaited.step);
             let end = awaited.progress_at + context.config.max_round_trip * MAX_WAIT_ROUND_TRIP_COUNT;
-            if context.now > end
-                || !poll_scaled_delay(context, Timer::Collection, awaited.signed_at, near_delay)
-            {
+            if !poll_scaled_delay(context, Timer::Collection, awaited.signed_at, near_delay) {
                 continue;
             }
             if is_first && poll_scaled_delay(context, Timer::Collection, awaited.progress_at, delay) {
-                self.send_notice(context, height, awaited.step);
+                self.send_notice(context, height, awaited);
             }
-            self.request_signatures(context, height, awaited, is_first);
+            if context.now <= end {
+                self.request_signatures(context, height, awaited, is_first);
+            }
         }
     }
 
@@ -124,7 +121,7 @@ impl Collector {
         };
         self.repair.budgets.retain(|_, budget| !budget.is_unused(context.now));
         is_permitted
-            && (!self.is_saturated && collection.repetitions.insert((sender, repetition))
+            && (collection.repetitions.insert((sender, repetition))
                 || self.repair.budgets.entry(sender).or_default().poll_unit(context, REQUEST_LIMIT))
     }
 
@@ -134,7 +131,7 @@ impl Collector {
         Step::VALUES.into_iter().rfind(|step| broadcasts[*step as usize].is_some())
     }
 
-    /// As a standing collector, tells `peers`, which lack the outcome of `step` at `position`, if it has a run of higher ones.
+    /// As a standing collector, tells `peers`, which lack the outcome of `step` at `position`, if it has higher ones.
     pub fn offer_outcomes(
         &self,
         context: &mut Context,
@@ -142,19 +139,28 @@ impl Collector {
         position: Position,
         step: Step,
     ) {
-        let heights = Step::VALUES.map(|step| self.sources.find_highest_height(step));
-        if matches!(position, Position::Height(height) if height + MIN_RUN_LENGTH <= heights[step as usize])
+        // No source has delivered an outcome that came with a signature.
+        let heights = Step::VALUES.map(|step| {
+            let mut positions = self.collections.keys().rev();
+            let highest = positions.find_map(|position| match position {
+                Position::Height(height) if self.find_newest_outcome_step(*position) >= Some(step) => {
+                    Some(*height)
+                }
+                _ => None,
+            });
+            highest.unwrap_or_default().max(self.sources.find_highest_height(step))
+        });
+        if matches!(position, Position::Height(height) if height < heights[step as usize])
             && self.standing.is_collector(&context.own_peer)
-            && !self.is_saturated
         {
             context.send_message(peers, Message::OutcomeOffer(heights));
         }
     }
 
     /// Asks `sender` for each late outcome up to the offered `heights`. One that is only in a queue has preceded the offer.
-    /// An answer is up to 40 times as long as the offer. Most offers follow a retry, so the answers have the same limit.
+    /// An answer is up to 40 times as long as the offer.
     pub fn handle_offer(&mut self, context: &mut Context, sender: PeerId, heights: [Height; Step::COUNT]) {
-        if self.is_saturated || !self.standing.is_collector(&sender) {
+        if !self.standing.is_collector(&sender) {
             return;
         }
         let missing = Vec::from_iter(self.collections.iter().filter_map(|(position, collection)| {
@@ -167,17 +173,17 @@ impl Collector {
         }));
         self.repair.offer_budgets.retain(|_, budget| !budget.is_unused(context.now));
         for heights in missing.chunks(MAX_REQUESTED_OUTCOME_COUNT) {
-            if self.repair.offer_budgets.entry(sender).or_default().poll_unit(context, RETRY_LIMIT) {
+            if self.repair.offer_budgets.entry(sender).or_default().poll_unit(context, OFFER_LIMIT) {
                 context.send_message([sender], Message::OutcomeRequest(heights.to_vec()));
             }
         }
     }
 
-    /// Tells the members that await `step` of `height` from this validator that it lacks signatures.
-    fn send_notice(&mut self, context: &mut Context, height: Height, step: Step) {
-        let collection = &self.collections[&Position::Height(height)];
-        let (next_notice_at, interval) =
-            (&mut self.repair.next_notice_times[step as usize], get_notice_interval(context));
+    /// Tells the members that await the same outcome of `height` from this validator that it lacks signatures.
+    fn send_notice(&mut self, context: &mut Context, height: Height, awaited: AwaitedOutcome) {
+        let (collection, step) = (&self.collections[&Position::Height(height)], awaited.step);
+        let next_notice_at = &mut self.repair.next_notice_times[step as usize];
+        let interval = get_notice_interval(context) + awaited.compute_notice_backoff(context, context.now);
         if context.poll_interval(Timer::Collection, next_notice_at, interval)
             && let Some(has_signed) = find_partial_signers(collection, step)
         {
@@ -215,11 +221,15 @@ impl Collector {
             self.sources.compute_repair_delay(context, step),
         ];
         let is_late = poll_scaled_delay(context, Timer::Collection, awaited.signed_at, delays[1]);
+        // The signature of a silent member is then probably in a queue.
+        let is_queued = context.is_lagging() && is_overloaded(context);
+        let queue_delay = context.config.max_round_trip * 2 * u32::from(is_queued);
         let is_overdue = |index: u16| {
             let is_distant = is_distant(context, &committee.get_peer(index));
             self.subscriptions.find_newest_signature(index, step).is_some_and(
                 |(signed_height, received_at)| {
-                    let is_silent = context.now >= received_at + delays[usize::from(is_distant)];
+                    let is_silent =
+                        context.now >= received_at + delays[usize::from(is_distant)] + queue_delay;
                     (is_late || !is_distant)
                         && (signed_height > height || (is_first || signed_height + 1 == height) && is_silent)
                 },

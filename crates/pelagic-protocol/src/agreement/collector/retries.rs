@@ -1,11 +1,13 @@
 //! What this validator does when a position is stuck: more targets, backups and reserves (C7, C8).
 
+use std::time::Duration;
+
 use pelagic_types::identifiers::{PeerId, Position};
 use pelagic_types::message::AgreementMessage;
 use pelagic_types::report::Step;
 use pelagic_types::statement::{Claim, Ticket};
 
-use super::budget::RETRY_LIMIT;
+use super::budget::Urgency;
 use super::{Collection, Collector};
 use crate::agreement::overload::is_backlogged;
 use crate::context::Context;
@@ -15,20 +17,43 @@ use crate::timer::Timer;
 const RESERVE_ATTEMPT: u32 = 2;
 /// The same under overload, which their messages would add to, and for a log entry, which P6 does not limit.
 const LATE_RESERVE_ATTEMPT: u32 = 4;
+/// For how many times `max_round_trip` a signer counts as slow after a stall.
+const SLOW_SIGNER_ROUND_TRIP_COUNT: u32 = 8;
 
 impl Collector {
-    /// Returns whether the retry timer of `position` may expire.
-    pub fn may_retry(&self, context: &mut Context, position: Position) -> bool {
-        !self.is_quorum_missing(context, position) && self.retry_budget.poll_capacity(context, RETRY_LIMIT)
+    /// Returns whether a notice of its source explains the wait of `position`, and then sets the timer for its end. If the
+    /// position `is_stalled`, the missing signature is not merely lost.
+    pub fn poll_source_wait(&mut self, context: &mut Context, position: Position, is_stalled: bool) -> bool {
+        // Variants split the signatures of the correct collectors, and only retries join them (C4).
+        let end = self
+            .find_wait_end(context, position)
+            .filter(|_| !self.collections[&position].has_variant && !self.is_overtaken(position));
+        let is_waiting = end.is_some_and(|end| !context.poll_deadline(Timer::Agreement, end));
+        if is_waiting && is_stalled {
+            self.slow_signer_until =
+                context.now + context.config.max_round_trip * SLOW_SIGNER_ROUND_TRIP_COUNT;
+        }
+        is_waiting
+    }
+
+    /// Returns whether a height has recently stalled while its source lacked signatures.
+    pub fn has_slow_signer(&self, now: Duration) -> bool {
+        now < self.slow_signer_until
+    }
+
+    /// Returns whether the budget allows a retry of `position` to add targets (C13).
+    pub fn may_add_targets(&self, context: &mut Context, position: Position) -> bool {
+        let is_urgent = matches!(position, Position::Height(_)) && !self.is_source_waiting(context, position);
+        self.budget.poll_capacity(context, if is_urgent { Urgency::High } else { Urgency::Low })
     }
 
     /// Records that a retry has sent `count` messages.
     pub fn record_retry(&mut self, context: &Context, count: usize) {
-        self.retry_budget.charge_count(context, RETRY_LIMIT, count);
+        self.budget.charge_count(context, count);
     }
 
     /// Returns whether the backups of `position` work, and lack a quorum as well. Further collectors would then not help (C8).
-    fn is_quorum_missing(&self, context: &mut Context, position: Position) -> bool {
+    pub fn is_quorum_missing(&self, context: &mut Context, position: Position) -> bool {
         let Some(Collection { targets, awaited: Some(awaited), .. }) = self.collections.get(&position) else {
             return false;
         };
@@ -69,6 +94,9 @@ impl Collector {
         self.widen_position(position);
         self.start_election(context, position);
         let Some(collection) = self.collections.get_mut(&position) else { return false };
+        if let Some(awaited) = collection.awaited {
+            self.sources.suspect_deliverer(awaited.step, position);
+        }
         let is_urgent = matches!(position, Position::Height(_)) && !is_backlogged(context);
         context.trigger_timer(Timer::Collection);
         let was_target = collection.is_target(&self.standing, Step::Vote);
@@ -81,6 +109,8 @@ impl Collector {
             context.send_message(collection.committee.iterate_peers(), ticket.clone());
         }
         let Some(draw) = collection.targets.start_draw(attempt) else { return is_new_reserve };
+        // Every member verifies the ticket of each backup.
+        self.budget.charge_count(context, context.config.backup_count.into());
         let Collection { committee, targets, own_index, ticket: message, next_backup_notice_at, .. } =
             collection;
         targets.accept_backups(context, committee);

@@ -26,6 +26,10 @@ pub(super) struct Sources {
     waiting_positions: [Option<Position>; Step::COUNT],
     /// By step, when the source last said that.
     wait_times: [Option<Duration>; Step::COUNT],
+    /// By step, the last position for which other collectors were asked, and the source at that time.
+    suspicions: [Option<(Position, PeerId)>; Step::COUNT],
+    /// When an outcome last arrived so long after the own signature that it has probably waited in a queue.
+    queued_delivery_at: Duration,
     /// By step, when a timeout last made a position wide.
     timeout_times: [Option<Duration>; Step::COUNT],
 }
@@ -46,6 +50,25 @@ impl Sources {
         for (deliverer, failed) in self.deliverers.iter_mut().zip(&mut self.failed_deliverers) {
             *failed = deliverer.take_if(|other| *other == peer).or(*failed);
         }
+    }
+
+    /// Records that other collectors are asked for the outcome of `step` at `position`.
+    pub fn suspect_deliverer(&mut self, step: Step, position: Position) {
+        let peer = self.get_deliverer(step).or(self.failed_deliverers[step as usize]);
+        self.suspicions[step as usize] = peer.map(|peer| (position, peer));
+    }
+
+    /// Returns, once, whether `sender` was suspected, and has sent that outcome within `hedging_delay` of its first copy.
+    pub fn clear_suspicion(
+        &mut self,
+        context: &Context,
+        step: Step,
+        position: Position,
+        sender: PeerId,
+    ) -> bool {
+        let delivered_at = self.find_delivery_time(step, position);
+        self.suspicions[step as usize].take_if(|suspicion| *suspicion == (position, sender)).is_some()
+            && delivered_at.is_some_and(|time| context.now <= time + context.config.hedging_delay)
     }
 
     pub fn record_timeout(&mut self, now: Duration, step: Step) {
@@ -84,10 +107,10 @@ impl Sources {
         (self.waiting_positions[step as usize], self.wait_times[step as usize]) = (Some(position), Some(now));
     }
 
-    /// Returns until when the source's last notice extends the timeout of `step` at `position`.
-    pub fn find_wait_end(&self, context: &Context, step: Step, position: Position) -> Option<Duration> {
+    /// Returns when the source last sent a notice that explains the wait for `step` at `position`.
+    pub fn find_wait_time(&self, step: Step, position: Position) -> Option<Duration> {
         self.waiting_positions[step as usize].filter(|waiting| *waiting <= position)?;
-        Some(self.wait_times[step as usize]? + context.config.max_round_trip)
+        self.wait_times[step as usize]
     }
 
     pub fn set_delivery(&mut self, step: Step, position: Position, now: Duration) {
@@ -101,7 +124,14 @@ impl Sources {
         self.deliveries[step as usize].filter(|(last, _)| *last == position).map(|(_, time)| time)
     }
 
+    pub fn get_queued_delivery_time(&self) -> Duration {
+        self.queued_delivery_at
+    }
+
     pub fn record_duration(&mut self, context: &Context, step: Step, duration: Duration) {
+        if duration > context.config.max_round_trip * 2 {
+            self.queued_delivery_at = context.now;
+        }
         let (average, duration) =
             (&mut self.durations[step as usize], duration.min(context.config.max_round_trip));
         *average = Some((average.unwrap_or(duration) * HISTORY_WEIGHT + duration) / (HISTORY_WEIGHT + 1));

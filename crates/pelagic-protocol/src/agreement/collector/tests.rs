@@ -181,7 +181,7 @@ fn step_has_its_standing_collectors_and_witnesses_until_its_timeout() {
     assert_eq!(collector.list_sources(context, POSITION, Step::Sign), [members[4]]);
     let timeout_ms = (0..1000).find(|now_ms| {
         context.now = Duration::from_millis(*now_ms);
-        collector.poll_timeout(context, POSITION, true)
+        collector.poll_timeout(context, POSITION, true, false)
     });
     assert_eq!(timeout_ms, Some(375));
     assert_eq!(

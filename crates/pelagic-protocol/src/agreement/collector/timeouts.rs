@@ -6,13 +6,16 @@ use pelagic_types::identifiers::{PeerId, Position};
 use pelagic_types::message::Wait;
 use pelagic_types::report::Step;
 
-use super::budget::{TIMEOUT_LIMIT, WIDENING_LIMIT};
+use super::budget::Urgency;
 use super::recipients::{NamedSources, pack_sources};
 use super::{Collection, Collector};
-use crate::agreement::overload::{has_long_queue, is_overloaded, poll_scaled_delay};
+use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
 use crate::context::Context;
 use crate::io::Event;
 use crate::timer::Timer;
+
+/// For how many times `max_round_trip` the outcomes of a backlog postpone the timers of its lowest height.
+const MAX_PROGRESS_ROUND_TRIP_COUNT: u32 = 10;
 
 /// The outcome of the newest step that this validator has signed at a height.
 #[derive(Clone, Copy)]
@@ -26,6 +29,16 @@ pub(super) struct AwaitedOutcome {
     pub sources: Option<NamedSources>,
     /// How often and when last this validator, as a collector, has asked for the missing signatures (C12).
     pub requests: (u32, Duration),
+}
+
+impl AwaitedOutcome {
+    /// Returns by how much the interval between two notices has grown at `time`. A short wait has none, since a source
+    /// that fails after a notice would be replaced later (C12).
+    pub fn compute_notice_backoff(&self, context: &Context, time: Duration) -> Duration {
+        let max_round_trip = context.config.max_round_trip;
+        let start = self.signed_at + max_round_trip * if context.is_lagging() { 2 } else { 4 };
+        time.saturating_sub(start).min(max_round_trip * 4) / 2
+    }
 }
 
 impl Collector {
@@ -91,41 +104,75 @@ impl Collector {
         }
     }
 
+    /// Returns until when the last notice of its source explains the wait of `position`.
+    pub(super) fn find_wait_end(&self, context: &Context, position: Position) -> Option<Duration> {
+        let awaited = self.collections.get(&position)?.awaited?;
+        let time = self.sources.find_wait_time(awaited.step, position)?;
+        Some(time + context.config.max_round_trip + awaited.compute_notice_backoff(context, time) * 2)
+    }
+
     /// Returns whether the source of the outcome that `position` awaits has just said that it lacks signatures.
     pub fn is_source_waiting(&self, context: &Context, position: Position) -> bool {
+        self.find_wait_end(context, position).is_some_and(|end| context.now < end)
+    }
+
+    /// Returns whether a higher height has the outcome that `position` awaits. Neither a queue nor a slow signer does that.
+    pub(super) fn is_overtaken(&self, position: Position) -> bool {
         let awaited = self.collections.get(&position).and_then(|collection| collection.awaited);
-        let end = awaited.and_then(|awaited| self.sources.find_wait_end(context, awaited.step, position));
-        end.is_some_and(|end| context.now < end)
+        awaited.is_some_and(|awaited| self.sources.has_delivered_above(awaited.step, position))
+    }
+
+    /// Returns `start`, or in a lag the time of a later, slow outcome. The one that `position` awaits is probably in the same
+    /// queue, which the probes show only when their answers have passed it.
+    pub fn extend_by_progress(&self, context: &Context, position: Position, start: Duration) -> Duration {
+        if !context.is_lagging() || self.is_overtaken(position) {
+            return start;
+        }
+        let max_extension = context.config.max_round_trip * MAX_PROGRESS_ROUND_TRIP_COUNT;
+        self.sources.get_queued_delivery_time().clamp(start, start + max_extension)
     }
 
     /// Returns whether the signature of `position` is to be sent again, because its outcome has timed out or its
-    /// position has become wide. It `is_lowest` if no other is open below it.
-    pub fn poll_timeout(&mut self, context: &mut Context, position: Position, is_lowest: bool) -> bool {
+    /// position has become wide. It `is_lowest` if no other is open below it, and `is_overdue` if a notice postpones its
+    /// retry. The ranked collectors then show whether that notice is true.
+    pub fn poll_timeout(
+        &mut self,
+        context: &mut Context,
+        position: Position,
+        is_lowest: bool,
+        is_overdue: bool,
+    ) -> bool {
         let Some(collection) = self.collections.get(&position) else { return false };
         let Some(awaited) = collection.awaited else { return false };
-        let step = awaited.step;
+        let (step, is_overdue) = (awaited.step, is_overdue && !collection.is_wide);
         // The higher positions have the same source, and follow its replacement. A ranked collector also needs `q`
         // signatures, so all members must make the same position wide.
         let mut lower = self.collections.range(..position).rev().filter_map(|(_, lower)| lower.awaited);
         if awaited.has_timed_out && collection.is_wide
             || context.is_lagging() && !is_lowest
             || lower.any(|other| other.step == step)
-            || !self.poll_expiry(context, position, awaited, is_lowest)
+            || !(is_overdue || self.poll_expiry(context, position, awaited, is_lowest))
         {
             return false;
         }
         // A source that has delivered a higher height works, and this outcome was probably lost.
-        let is_lost = self.sources.has_delivered_above(step, position) && !awaited.has_timed_out;
-        let repeats = is_lost && self.timeout_budget.poll_unit(context, TIMEOUT_LIMIT);
-        let widens =
-            !repeats && !collection.is_wide && self.widening_budget.poll_unit(context, WIDENING_LIMIT);
-        if !repeats
-            && !widens
-            && (awaited.has_timed_out || !self.timeout_budget.poll_unit(context, TIMEOUT_LIMIT))
-        {
+        let is_lost = self.is_overtaken(position) && !awaited.has_timed_out && !is_overdue;
+        let is_waiting = self.is_source_waiting(context, position);
+        let urgency =
+            if context.is_lagging() || is_waiting && !is_overdue { Urgency::Low } else { Urgency::High };
+        let widens = !is_lost && !collection.is_wide && self.budget.poll_capacity(context, urgency);
+        let may_repeat = !awaited.has_timed_out && (is_lost || !is_waiting);
+        if !(widens || may_repeat && self.budget.poll_capacity(context, Urgency::High)) {
             return false;
         }
-        if !is_lost && !self.is_source_waiting(context, position) {
+        // Each ranked collector gets a signature, and sends an outcome.
+        let ranked_count = if widens { 2 * context.config.collector_count } else { 0 };
+        self.budget
+            .charge_count(context, self.list_step_targets(context, collection, step).len() + ranked_count);
+        if widens {
+            self.sources.suspect_deliverer(step, position);
+        }
+        if !is_lost && !is_waiting {
             self.sources.forget_deliverer(step);
         }
         let collection = self.collections.get_mut(&position).expect("`position` was just found");
@@ -138,6 +185,20 @@ impl Collector {
         self.start_election(context, position);
         context.report_event(Event::SourceTimedOut { step });
         true
+    }
+
+    /// Takes in a copy of the outcome of `step` at `position`. If a suspected `sender` is among the first, it has not failed.
+    pub(super) fn review_suspicion(
+        &mut self,
+        context: &Context,
+        position: Position,
+        step: Step,
+        sender: PeerId,
+    ) {
+        if self.sources.clear_suspicion(context, step, position, sender) {
+            self.budget.record_false_alarm(context);
+            self.collections.entry(position).and_modify(|collection| collection.is_wide = false);
+        }
     }
 
     /// Looks for a proxy among the collectors of `position`, if they have all been asked.
@@ -164,17 +225,19 @@ impl Collector {
         AwaitedOutcome { step, signed_at, progress_at, has_timed_out, .. }: AwaitedOutcome,
         is_lowest: bool,
     ) -> bool {
-        let max_timeout = context.config.max_round_trip * 2 + self.get_run_delay(context);
+        let max_timeout = context.config.max_round_trip * 2;
         let timeout =
             if context.is_lagging() { max_timeout } else { self.sources.compute_timeout(context, step) };
-        let wait_end = self.sources.find_wait_end(context, step, position).unwrap_or_default();
+        let wait_end = self.find_wait_end(context, position).unwrap_or_default();
         let signed_at = signed_at.max(self.proxies[step as usize].get_change_time());
+        let [progress_at, signed_at] =
+            [progress_at, signed_at].map(|time| self.extend_by_progress(context, position, time));
         let has_expired = poll_scaled_delay(context, Timer::Agreement, progress_at, timeout)
             && context.poll_deadline(Timer::Agreement, wait_end)
             || is_lowest
                 && !has_timed_out
                 && poll_scaled_delay(context, Timer::Agreement, signed_at, max_timeout);
         // The retry timer suffices for a queue.
-        has_expired && !has_long_queue(context) && (context.is_lagging() || !is_overloaded(context))
+        has_expired && (context.is_lagging() || !is_overloaded(context))
     }
 }
