@@ -107,6 +107,12 @@ impl<V: Copy + Eq> SafetyState<V> {
         is_allowed
     }
 
+    /// Locks like [`Self::try_lock`] for the commit of a block, which needs no signable parent. Its children must then not
+    /// rely on that lock, so an early view has no commit (S4).
+    pub fn try_commit(&mut self, quorum_view: View, value: V) -> bool {
+        LAST_EARLY_VIEW < quorum_view && self.try_lock(quorum_view, value)
+    }
+
     /// Restricts later votes as if a lost record had locked on this verified vote quorum.
     pub fn assume_lock(&mut self, quorum_view: View, value: V) {
         self.assumed_lock = Some((quorum_view, value));

@@ -451,7 +451,7 @@ impl Signer {
         self.instances.iter()
     }
 
-    /// Returns whether a quorum on the vote or timeout `statement` would change its instance.
+    /// Returns whether a quorum on the vote, timeout or block commit `statement` would change its instance.
     pub fn is_quorum_new(&self, statement: &Statement) -> bool {
         let state = self.get_state(&statement.get_instance());
         match *statement {
@@ -464,11 +464,14 @@ impl Signer {
             Statement::Timeout { view, .. } | Statement::LegacyTimeout { view, .. } => {
                 view >= state.rules.get_view()
             }
-            Statement::Commit(_) | Statement::Endorsement { .. } => false,
+            Statement::Commit(vote) => {
+                matches!(vote.instance, InstanceId::Block { .. }) && state.committed_value.is_none()
+            }
+            Statement::Endorsement { .. } => false,
         }
     }
 
-    /// Takes in a quorum of votes or timeouts, and enters the view that it proves.
+    /// Takes in a quorum of votes or timeouts, and enters the view that it proves; or one of a block's commits.
     pub fn observe_quorum(&mut self, quorum: Verified<QuorumCertificate>) {
         if !self.is_quorum_new(&quorum.statement) {
             return;
@@ -481,6 +484,8 @@ impl Signer {
             state.rules.enter_view(vote.view);
             state.timeout_quorum.take_if(|_| vote.view == state.rules.get_view());
             state.highest_quorum = Some(quorum);
+        } else if let Statement::Commit(vote) = quorum.statement {
+            state.committed_value = Some(vote.value);
         }
     }
 
@@ -608,8 +613,12 @@ impl Signer {
                 (!self.checkpoint.excludes_instance(&instance)).then_some(statement)?
             }
             SigningRequest::Commit(quorum) => {
-                let vote = quorum.get_vote().filter(|vote| matches!(vote.instance, InstanceId::Entry(_)))?;
-                self.lock_vote(vote).then_some(Statement::Commit(vote))?
+                let vote = quorum.get_vote()?;
+                let try_lock = match vote.instance {
+                    InstanceId::Entry(_) => SafetyState::try_lock,
+                    InstanceId::Block { .. } => SafetyState::try_commit,
+                };
+                self.lock_vote(vote, try_lock).then_some(Statement::Commit(vote))?
             }
             SigningRequest::Certificate { quorum, sharing } => {
                 let vote = quorum.get_vote()?;
@@ -623,7 +632,7 @@ impl Signer {
                 let height = Height(body.height);
                 let is_allowed = ledger.find_certified_value(height).is_none_or(|value| value == vote.value)
                     && self.is_parent_signable(ledger, height, &vote.value)
-                    && self.lock_vote(vote);
+                    && self.lock_vote(vote, SafetyState::try_lock);
                 return is_allowed.then(|| (subject, hasher.hash_certificate(&body)));
             }
             SigningRequest::Receipt { certificate, sharing } => {
@@ -661,13 +670,13 @@ impl Signer {
     }
 
     /// Applies S2 to a verified quorum for `vote`.
-    fn lock_vote(&mut self, vote: Vote) -> bool {
+    fn lock_vote(&mut self, vote: Vote, try_lock: fn(&mut SafetyState<Value>, View, Value) -> bool) -> bool {
         if self.checkpoint.excludes_instance(&vote.instance) {
             return false;
         }
         let Some(state) = self.instances.get_mut(&vote.instance) else { return false };
         let previous_lock = state.rules.get_lock();
-        let is_allowed = state.rules.try_lock(vote.view, vote.value);
+        let is_allowed = try_lock(&mut state.rules, vote.view, vote.value);
         if state.rules.get_lock() != previous_lock {
             self.wal.append_record(&state.build_record(vote.instance));
             state.lock_sequence = self.wal.get_pending_sequence();
@@ -682,10 +691,29 @@ impl Signer {
             schedule.compute_log(parent_position) == schedule.compute_log(Position::Height(height));
         let parent = find_signable_parent(
             |parent: &Value| parent.hash == value.parent,
-            ledger.find_certified_value(height - 1),
+            self.find_decided_parent(ledger, height),
             self.iterate_rules(parent_position).filter(|_| is_same_epoch && height > self.legacy_lock_height),
         );
         height.0 == schedule.first_height || parent.is_some_and(|parent| parent.round < value.round)
+    }
+
+    /// Returns the block below `height` if it is certified, or if commit quorums of the same epoch link it to a certified one (S4).
+    fn find_decided_parent(&self, ledger: &Ledger, height: Height) -> Option<Value> {
+        if let Some(value) = ledger.find_certified_value(height - 1) {
+            return Some(value);
+        }
+        let [parent_position, position] = [height - 1, height].map(Position::Height);
+        let schedule = &self.genesis.schedule;
+        let mut committed = self
+            .iterate_states()
+            .filter(|(instance, _)| instance.get_position() == parent_position)
+            .filter_map(|(_, state)| state.committed_value)
+            .peekable();
+        committed
+            .peek()
+            .filter(|_| schedule.compute_log(parent_position) == schedule.compute_log(position))?;
+        let ancestor = self.find_decided_parent(ledger, height - 1)?;
+        committed.find(|value| value.parent == ancestor.hash && value.round > ancestor.round)
     }
 
     /// Records the acknowledged ciphertext, and withholds the signature for `dealer` until that is durable (S9).

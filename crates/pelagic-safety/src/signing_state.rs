@@ -14,6 +14,8 @@ pub struct SigningState {
     pub highest_quorum: Option<Verified<QuorumCertificate>>,
     /// The timeouts that ended the preceding view.
     pub timeout_quorum: Option<Verified<QuorumCertificate>>,
+    /// For the instance of a block, the value of a commit quorum. It is not journaled, since a certificate replaces it.
+    pub(super) committed_value: Option<Value>,
     /// For the instance of a block, the round of a lower height's final block.
     pub(super) final_round: Option<u64>,
     /// The write that confirms the reservation under which this process has cast its newest vote (S17).
@@ -26,6 +28,7 @@ pub(super) static INITIAL_STATE: SigningState = SigningState {
     rules: SafetyState::INITIAL,
     highest_quorum: None,
     timeout_quorum: None,
+    committed_value: None,
     final_round: None,
     reservation_sequence: None,
     lock_sequence: 0,

@@ -554,8 +554,7 @@ impl Subject {
     /// Returns whether a correct member of `committee`, or of any if that is unknown, could sign this subject.
     pub fn is_well_formed(&self, committee: Option<&Committee>) -> bool {
         match self {
-            Self::Statement(Statement::Vote(_) | Statement::Timeout { .. }) => true,
-            Self::Statement(Statement::Commit(vote)) => matches!(vote.instance, InstanceId::Entry(_)),
+            Self::Statement(Statement::Vote(_) | Statement::Timeout { .. } | Statement::Commit(_)) => true,
             Self::Statement(Statement::Endorsement { .. } | Statement::LegacyTimeout { .. }) => false,
             Self::Certificate { quorum, .. } => {
                 committee

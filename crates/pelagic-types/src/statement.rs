@@ -36,7 +36,7 @@ pub struct Vote {
 pub enum Statement {
     /// The first phase of agreement.
     Vote(Vote),
-    /// The second phase, for log entries. Blocks use shares instead.
+    /// The second phase, for log entries. A block uses shares instead, unless S4 delays those beyond view 1.
     Commit(Vote),
     /// The timeout of versions 0.1 and 0.2, whose journaled quorums still prove a view. Nobody signs it.
     LegacyTimeout { instance: InstanceId, view: View },

@@ -17,7 +17,7 @@ pub type BlockFields = (char, u8, char, Range<u32>);
 pub type Configuration = &'static [&'static [BlockFields]];
 
 /// The configurations that are explored.
-pub const CONFIGURATIONS: [Configuration; 7] = [
+pub const CONFIGURATIONS: [Configuration; 9] = [
     &[&[('a', 1, '-', 0..3), ('b', 1, '-', 0..3), ('c', 1, '-', 0..3)]],
     &[
         &[('a', 1, '-', 0..3), ('b', 1, '-', 0..3)],
@@ -47,6 +47,19 @@ pub const CONFIGURATIONS: [Configuration; 7] = [
         &[('b', 2, 'a', 0..3), ('c', 4, 'a', 0..3), ('d', 4, 'a', 0..3)],
         &[('e', 5, 'c', 0..1)],
     ],
+    // One hash is committed under both blocks of a fork.
+    &[
+        &[('a', 1, '-', 0..1), ('b', 1, '-', 1..2)],
+        &[('c', 2, 'a', 2..3), ('c', 2, 'b', 2..3), ('d', 2, 'b', 3..4)],
+        &[('e', 3, 'c', 0..1)],
+    ],
+    // Consecutive commits, of which one may be void.
+    &[
+        &[('a', 1, '-', 0..1), ('a', 3, '-', 2..3)],
+        &[('b', 2, 'a', 2..3), ('c', 4, 'a', 3..4)],
+        &[('d', 5, 'b', 2..3)],
+        &[('e', 6, 'd', 0..1)],
+    ],
 ];
 
 const MAX_VIEW_COUNT: usize = 4;
@@ -70,6 +83,7 @@ struct Member {
     instances: Vec<SafetyState<usize>>,
     votes: Signatures,
     shares: Signatures,
+    commits: Signatures,
 }
 
 struct Successors {
@@ -103,7 +117,10 @@ pub fn explore_states(configuration: Configuration) -> Result<usize, String> {
     while let Some(state) = queue.pop_front() {
         let members = state.map(|id| &explorer.members[id as usize]);
         let quorums = compute_quorums(members.map(|member| member.votes));
-        let certificates = compute_quorums(members.map(|member| member.shares));
+        let certificates = explorer.add_decisions(
+            compute_quorums(members.map(|member| member.shares)),
+            compute_quorums(members.map(|member| member.commits)),
+        );
         let certified = explorer.list_certified(certificates)?;
         let steps = state.map(|id| {
             let entry = cache.entry((id, quorums, certificates));
@@ -149,7 +166,7 @@ impl Explorer {
     /// Casts the uncontested votes at the start.
     fn create_initial_member(&mut self) -> u32 {
         let instances = vec![SafetyState::default(); self.instance_heights.len()];
-        let mut member = Member { instances, votes: 0, shares: 0 };
+        let mut member = Member { instances, votes: 0, shares: 0, commits: 0 };
         for (block, candidate) in self.blocks.iter().enumerate() {
             let is_only_version = !(0..self.blocks.len()).any(|other| self.is_other_version(block, other));
             if candidate.is_uncontested
@@ -167,6 +184,22 @@ impl Explorer {
             self.members.push(member.clone());
             self.members.len() as u32 - 1
         })
+    }
+
+    /// Adds those of the `commit_quorums` that decide a block to `certificates`, since S4 treats both alike.
+    fn add_decisions(&self, mut certificates: Signatures, commit_quorums: Signatures) -> Signatures {
+        let get_mask = |block| compute_bit(block + 1, 0) - compute_bit(block, 0);
+        for (block, child) in self.blocks.iter().enumerate() {
+            let has_decided_parent = self.blocks.iter().enumerate().any(|(index, parent)| {
+                parent.hash == child.parent_hash
+                    && parent.round < child.round
+                    && certificates & get_mask(index) != 0
+            });
+            if has_decided_parent {
+                certificates |= commit_quorums & get_mask(block);
+            }
+        }
+        certificates
     }
 
     /// Returns the certified blocks, after checking that they lie on one chain (P1).
@@ -235,6 +268,7 @@ impl Explorer {
     /// Returns the states of member `id` after it enters any view, then votes or signs once.
     fn list_successors(&mut self, id: u32, quorums: Signatures, certified: &[usize]) -> Successors {
         let (member, mut results) = (&self.members[id as usize], Vec::new());
+        let last_height = *self.instance_heights.last().expect("a configuration has a height");
         for (block, &Candidate { height, instance, ref views, is_uncontested, .. }) in
             self.blocks.iter().enumerate()
         {
@@ -257,6 +291,14 @@ impl Explorer {
                     {
                         voter.votes |= compute_bit(block, view);
                         results.push(voter);
+                    }
+                    let mut committer = entered.clone();
+                    // At the first height a share does the same, and at the last one a commit allows nothing.
+                    if let Some(quorum_view) = quorum_view.filter(|_| (1..last_height).contains(&height))
+                        && committer.instances[instance].try_commit(View(quorum_view), block)
+                    {
+                        committer.commits |= compute_bit(block, quorum_view);
+                        results.push(committer);
                     }
                     let mut signer = entered.clone();
                     if let Some(quorum_view) = quorum_view.filter(|_| is_signable)

@@ -1,3 +1,4 @@
+use pelagic_types::block::Block;
 use pelagic_types::identifiers::ControlLogId;
 use pelagic_types::record::InstanceRecord;
 
@@ -424,6 +425,46 @@ fn signs_a_child_only_on_a_certified_parent_or_one_signed_up_to_view_one_of_the_
             value: Value { round: parent_height, ..child.value },
             ..child
         }));
+    }
+}
+
+#[test]
+fn commits_a_block_only_beyond_view_one_and_locks_on_it() {
+    for (view, expected) in [(1, false), (2, true)] {
+        let mut harness = Harness::new();
+        let vote = harness.create_vote(3, 0, view);
+        harness.observe_vote_quorum(vote);
+        let request = SigningRequest::Commit(harness.fixture.create_quorum(Statement::Vote(vote)));
+        assert_eq!(harness.request_signature(&request), expected);
+        let lock = harness.signer.get_state(&vote.instance).rules.get_lock();
+        assert_eq!(lock, expected.then_some((vote.view, vote.value)));
+    }
+}
+
+#[test]
+fn signs_a_child_on_commit_quorums_only_if_they_extend_a_certified_block_of_the_epoch() {
+    // The two committed blocks follow the certified one. These are the fields of the first.
+    for (height, round, parent_branch, is_committed, expected) in [
+        (2, 2, 0, true, true),
+        (2, 2, 0, false, false),
+        (2, 2, 1, true, false),
+        (2, 1, 0, true, false),
+        (2, 3, 0, true, false),
+        (100, 100, 0, true, false),
+    ] {
+        let mut harness = Harness::new();
+        if height == 100 {
+            harness.ledger.insert_certificate(harness.fixture.create_final(98));
+        }
+        let first = Block { round, ..harness.fixture.create_block(height, 0, parent_branch) };
+        let first = is_committed.then(|| harness.fixture.create_vote(&first, 2));
+        for vote in first.into_iter().chain([harness.create_vote(height + 1, 0, 2)]) {
+            harness.signer.observe_quorum(harness.fixture.create_quorum(Statement::Commit(vote)));
+        }
+        let child = harness.create_vote(height + 2, 0, 0);
+        assert!(!harness.sign_quorum(child));
+        harness.sign_receipt(height - 1);
+        assert_eq!(harness.sign_quorum(child), expected, "{height} {round} {parent_branch} {is_committed}");
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pelagic_dishonest::MessageClass;
+use pelagic_protocol::rules::LAST_EARLY_VIEW;
 use pelagic_protocol::types::entry::Entry;
 use pelagic_protocol::types::identifiers::{CeremonyId, Height, InstanceId, View};
 use pelagic_protocol::types::message::{
@@ -27,6 +28,8 @@ pub(super) struct Signatures {
     journals: BTreeMap<usize, Journal>,
     /// The nodes that have locked on each vote quorum.
     locks: BTreeMap<Vote, BTreeSet<usize>>,
+    /// Those of them that may have signed its second phase. The commit of a block is none.
+    signers: BTreeMap<Vote, BTreeSet<usize>>,
     voters: BTreeMap<Vote, BTreeSet<usize>>,
     votes: BTreeMap<(usize, InstanceId, View), Value>,
     /// Each `(node, ceremony, dealer)` with a stored sub-share.
@@ -109,7 +112,8 @@ impl Signatures {
                     self.record_vote(cluster, log, index, Vote { instance, view, value });
                 }
                 if let Some((view, value)) = record.lock {
-                    self.record_lock(cluster, log, index, Vote { instance, view, value });
+                    let is_signed = view <= LAST_EARLY_VIEW || matches!(instance, InstanceId::Entry(_));
+                    self.record_lock(cluster, log, index, Vote { instance, view, value }, is_signed);
                 }
             }
             _ => {}
@@ -167,7 +171,11 @@ impl Signatures {
         if let Some(vote) = find_signed_vote(message) {
             match find_subject(message) {
                 Some(Subject::Statement(Statement::Vote(_))) => self.record_vote(cluster, log, index, vote),
-                _ => self.record_lock(cluster, log, index, vote),
+                Some(Subject::Statement(_)) if matches!(vote.instance, InstanceId::Block { .. }) => {
+                    assert!(vote.view > LAST_EARLY_VIEW, "S4: node {index} committed {vote:?}");
+                    self.record_lock(cluster, log, index, vote, false);
+                }
+                _ => self.record_lock(cluster, log, index, vote, true),
             }
         }
     }
@@ -235,12 +243,21 @@ impl Signatures {
     }
 
     /// A value is decided once the faulty members could complete its second phase.
-    fn record_lock(&mut self, cluster: Cluster<'_>, log: &ControlLog, index: usize, vote: Vote) {
-        let signers = self.locks.entry(vote).or_default();
-        if !signers.insert(index) {
+    fn record_lock(
+        &mut self,
+        cluster: Cluster<'_>,
+        log: &ControlLog,
+        index: usize,
+        vote: Vote,
+        is_signed: bool,
+    ) {
+        if self.locks.entry(vote).or_default().insert(index) {
+            self.journals.entry(index).or_default().record_vote(vote);
+        }
+        let signers = self.signers.entry(vote).or_default();
+        if !is_signed || !signers.insert(index) {
             return;
         }
-        self.journals.entry(index).or_default().record_vote(vote);
         let committee = find_committee(cluster, log, index, vote.instance);
         if cluster.can_complete_quorum(committee, signers) {
             self.decisions.push(vote);

@@ -41,14 +41,35 @@ fn assert_timely_finality(simulation: &mut Simulation, blocks: &[Block]) {
 fn assert_timely_corrections(round_trip: Duration) {
     let (mut simulation, blocks) = start_exact_quorum(round_trip, 32);
     for blocks in blocks.chunks(16) {
-        for block in blocks {
-            for (index, offset) in [(0, 0), (1, 0), (2, 1000)] {
-                simulation.submit_block(index, Block { round: block.round + offset, ..*block }).unwrap();
-            }
-        }
-        simulation.advance_time(Duration::from_secs(8));
-        blocks.iter().for_each(|block| _ = simulation.submit_block(2, *block).unwrap());
+        submit_corrections(&mut simulation, blocks);
         assert_timely_finality(&mut simulation, blocks);
+    }
+}
+
+/// Node 2 gets `blocks` with mistaken rounds, and their corrections 8 s later.
+fn submit_corrections(simulation: &mut Simulation, blocks: &[Block]) {
+    for block in blocks {
+        for (index, offset) in [(0, 0), (1, 0), (2, 1000)] {
+            simulation.submit_block(index, Block { round: block.round + offset, ..*block }).unwrap();
+        }
+    }
+    simulation.advance_time(Duration::from_secs(8));
+    blocks.iter().for_each(|block| _ = simulation.submit_block(2, *block).unwrap());
+}
+
+/// Without commits, each height that needs view 2 awaits its parent's certificate (S4).
+#[test]
+fn heights_that_need_view_2_are_signed_together() {
+    let round_trip = Duration::from_millis(220);
+    let (mut simulation, blocks) = start_exact_quorum(round_trip, 32);
+    for blocks in blocks.chunks(16) {
+        submit_corrections(&mut simulation, blocks);
+        let started_at = simulation.now;
+        wait_for_height(&mut simulation, blocks[0].height);
+        let first_final_at = simulation.now;
+        wait_for_height(&mut simulation, blocks[15].height);
+        println!("final after {:?} and {:?}", first_final_at - started_at, simulation.now - started_at);
+        assert!(simulation.now - first_final_at < 4 * round_trip);
     }
 }
 
@@ -57,7 +78,7 @@ fn corrected_blocks_change_their_views_together() {
     assert_timely_corrections(Duration::from_millis(20));
 }
 
-/// Expected to fail: S14 forces view 2, from which S4 signs one height per round trip.
+/// Expected to fail: S14 forces view 2, so view 1 must expire first, and an election follows.
 #[test]
 #[should_panic(expected = "latency <= LATENCY_LIMIT")]
 fn corrected_blocks_are_timely_between_regions() {

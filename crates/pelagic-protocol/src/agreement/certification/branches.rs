@@ -36,6 +36,7 @@ pub(super) fn find_extended_candidate(
 pub(super) fn find_followed_value(
     replica: &Replica,
     instance: &InstanceId,
+    candidates: &[Value],
     extended_candidate: Option<Value>,
 ) -> Option<Value> {
     let state = replica.get_signer().get_state(instance);
@@ -44,6 +45,10 @@ pub(super) fn find_followed_value(
         return extended_candidate;
     }
     let current_vote = state.rules.get_current_vote().filter(|_| state.get_current_quorum().is_none());
+    // A mistaken round would hide the corrected children.
+    let correct_version =
+        |value: Value| *candidates.iter().find(|other| other.hash == value.hash).unwrap_or(&value);
     // Before its vote, a member expects the value that it would propose.
-    current_vote.or(state.iterate_quorum_values().next()).or(state.rules.get_vote().map(|(_, value)| value))
+    (current_vote.map(correct_version).or(state.iterate_quorum_values().next()))
+        .or_else(|| state.rules.get_vote().map(|(_, value)| correct_version(value)))
 }

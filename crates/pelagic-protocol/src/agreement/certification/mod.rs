@@ -483,7 +483,7 @@ impl Certifier {
                     && !is_backlogged(context)
                     && !collector.is_source_waiting(context, id.get_position());
             }
-            parent = certified.or_else(|| find_followed_value(replica, &id, extended_candidate));
+            parent = certified.or_else(|| find_followed_value(replica, &id, &candidates, extended_candidate));
             has_switched_branch = candidates.first().is_some_and(|first| Some(*first) != parent);
             let state = replica.get_signer().get_state(&id);
             if certified.is_none() && state.iterate_quorum_values().next().is_none() {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pelagic_safety::finality::Epoch;
+use pelagic_safety::rules::LAST_EARLY_VIEW;
 use pelagic_safety::{Delivery, SigningRequest};
 use pelagic_types::bytes::Hash;
 use pelagic_types::identifiers::{InstanceId, PeerId, Position, View};
@@ -249,6 +250,15 @@ impl PositionState {
         targets.extend(random_peers);
         let mut requests = Vec::new();
         if let Some(first) = first {
+            // Beyond view 1, S4 would otherwise sign one height per round trip.
+            if let VerifiedOutcome::Quorum(quorum) = &first
+                && view > LAST_EARLY_VIEW
+                && !instance.is_parent_signable
+            {
+                let indices = collector.list_targets(context, position, Step::Vote).into_iter();
+                let recipients = indices.map(|index| instance.committee.get_peer(index)).collect();
+                requests.push((SigningRequest::Commit(quorum.clone()), recipients));
+            }
             let variants = variants.into_iter().flatten().map(|(target, variant)| (variant, vec![target]));
             for (outcome, recipients) in [(first, targets)].into_iter().chain(variants) {
                 let outcome_requests = self.list_requests(replica, position, &outcome).into_iter();
@@ -426,6 +436,7 @@ impl PositionState {
         let mut previous = std::mem::take(&mut self.sent);
         while !requests.is_empty() {
             let request = requests[0].0.clone();
+            let step = if matches!(request, SigningRequest::Commit(_)) { Step::Vote } else { step };
             let take_recipients = |list: &mut Vec<(SigningRequest, Vec<PeerId>)>| -> Vec<PeerId> {
                 list.extract_if(.., |(other, _)| *other == request).flat_map(|(_, peers)| peers).collect()
             };
