@@ -110,3 +110,24 @@ With 400 members on 24 hosts, the last row gave 624 against 627, so it is not in
 
 None is in the product. A view needs `1.5 D` for its election and about `D` for its votes, so `2.5 D` leaves a correct one no margin, and still misses. An early timeout does nothing, since the quorum needs the members that did follow.
 Even if one lost view fitted, two are lost in a ninth of the elections. Without the optimistic view, dishonest proposers cost more; that was not traced.
+
+## A second attempt
+
+31 members, 110 ms one way, late locks and equivocating proposers, the first fork alone and 80 seeds. The [patch](fork-views-entry-quorum.patch) has both rules and the stronger script.
+
+| rule | late seeds | maximum, ms |
+| --- | --- | --- |
+| **The product** | 23 | 3,894 |
+| A later view lasts `3 D` | 23 | 3,894 |
+| Refuse a proposal against the highest vote quorum held on entry, unless it brings a higher one | 23 | 2,902 |
+| That, against proposers that attach the preceding view's hidden quorum | 23 | 2,902 |
+
+Neither is in the product. The late seeds are the elections that the coalition wins. The second rule shortens only this script, which reveals each hidden quorum before its proposer could use it.
+By analysis, a coalition that keeps it splits every view that it wins:
+
+- Among `2 f + 1` correct votes for two values, one value has `f + 1`. So each split view leaves the coalition a hidden quorum, which a member must respect when it is shown.
+- Any deadline for showing it can be met at some members only. So an arbiter must decide, and a random one is dishonest a third of the time. A coin on the value fails half of the time. A coin on the deadline fails
+  in `3 d` of its range, for a message delay `d`, so it needs a second to match the arbiter.
+- One lost view cannot fit in 2 s at `d` = 110 ms. Even without any wait for locks or any margin it takes `18 d`: 2 each for view 0, the hidden quorum's relay and view 1's timeouts, 5 for the lost view, 3 for the next, and 4 for the certificate and its receipt.
+
+So the number of lost views is geometric in every design that we found. The longest seen was six, in 8.3 s.

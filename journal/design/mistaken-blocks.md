@@ -53,3 +53,31 @@ From view 2, S4 signs one height per round trip, so 16 corrected blocks take ove
 
 It is not in the product, because it is unsafe beside the present rule. That lets a child in view 2 rely on a lock of view 0, and locks of views 0 and 2 must not add up to one certificate. Partial signatures from before an upgrade
 would count, so it needs a guard for every such journal. The explorer, with two more configurations, reported no conflict in 18 minutes, but did not finish.
+
+That rule is also unsafe by itself, by reading: two versions of a hash can each be locked in view 2, under the two blocks of a fork, and their locks then add up to a child's certificate.
+
+## Commits
+
+A certificate is the only proof that `f + 1` correct members have locked a block, and S4 delays it. A log entry's *commit* proves the same, and needs no parent, since it certifies nothing. So a block that waits beyond view 1 now gets commits,
+all heights at once. Commit quorums that extend a certified block let S4 sign every child. The rule only adds to S4, so it needs no guard for an upgrade and no new record.
+
+| option | result |
+| --- | --- |
+| Allow a second version in view 1 within one instance | Unsafe, by reading: the first version may turn out void, which releases a lock on which a child's certificate relies. |
+| Commits in every view | The explorer finds two certificates, since a lock of an early view then no longer implies a signable parent. |
+| Commit quorums that extend an early lock | Not built. Locks on two parents would add up, as above. |
+| **Commits from view 2, anchored at a certificate** | The explorer passes, with two new configurations of 18 and 21 million states. |
+| End view 1 once a member of an exact quorum cannot vote | Not built. Only a collector sees that, and a dishonest one could then fail every incumbent. |
+
+A member also followed its mistaken vote, whose round hid the corrected children. It now follows the correction.
+
+One member gets 16 mistaken rounds, and their corrections 8 s later. Cells are the ms until all are final, for a first batch and for a second one, whose view 1 has a proposer.
+
+| rules | 33 of 49 members in three regions, three seeds | 3 of 4, 220 ms apart |
+| --- | --- | --- |
+| 0.4.0's | 2,394–2,419; 2,729–3,059 | 2,563; 2,773 |
+| Following the correction | 2,387–2,473; 2,623–2,705 | 2,352; not run |
+| Commits | 1,767–1,856; 1,935–2,036 | 2,087; 2,294 |
+| **Both** | 1,720–1,831; 1,923–2,042 | 1,906; 2,347 |
+
+The known issue's 5 s did not reproduce, probably because only 8 heights await a quorum at once (C9). What remains is constant: view 1 must expire, and view 2 elects. So `corrected_blocks_are_timely_between_regions` still fails.
