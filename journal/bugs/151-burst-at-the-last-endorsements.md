@@ -7,4 +7,4 @@
 - **Fix.** An endorser objects to a draft that it cannot endorse, and only that makes a proposer verify. Late proposers pace their messages, and wait for better ones to broadcast the quorum.
   An endorser signs an entry once, and checks one ticket per draft.
 - **Cost.** One new message. The quorum leaves up to `log2 n` times 250 ms later if the better proposers fail. [The design](../design/late-endorsers.md) has the figures. The delay of 7 s itself was not reproduced.
-- **Tests.** `late_endorser_causes_no_download_and_few_broadcasts_of_the_quorum` failed without the fix, on its downloads. The last three tests of `endorsement/tests.rs` ran only with it.
+- **Tests.** `late_endorser_causes_no_download_and_few_broadcasts_of_the_quorum` failed without the fix, on its downloads. The last four tests of `endorsement/tests.rs` ran only with it.

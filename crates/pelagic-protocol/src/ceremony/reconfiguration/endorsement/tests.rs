@@ -1,6 +1,8 @@
+use pelagic_crypto::bls::sign_message;
 use pelagic_types::bytes::Bytes;
 use pelagic_types::entry::CompleteDealing;
 use pelagic_types::message::Message;
+use pelagic_types::statement::Statement;
 
 use super::*;
 use crate::ceremony::reconfiguration::candidate::CandidateProposer;
@@ -365,4 +367,51 @@ fn verifies_one_ticket_of_a_draft_unless_it_lacks_items_and_few_per_pass() {
         })
     });
     assert_eq!(counts, [[1, 1, 1], [4, 8, 10]]);
+}
+
+/// Returns when a proposer of 40 members first sends the quorum that it gets at 60 s, and to how many members at once.
+fn measure_quorum_broadcast(index: u16, better_count: usize) -> (u64, usize) {
+    let fixture = Fixture::new(40);
+    let (committee, position) = (&fixture.genesis.committee, LogPosition::default());
+    let mut endorser = Endorser::new(position, committee.clone());
+    let mut context = fixture.create_context(endorser.ranking[usize::from(index)]);
+    let kind = DraftKind::Open(fixture.create_genesis_header());
+    for better in endorser.ranking[..better_count].to_vec() {
+        endorser.handle_candidate(&context, better, kind, Hash::ZERO);
+    }
+    let mut proposer = CandidateProposer::new(position, kind, Rank::from_ranking(&context, index));
+    endorser.record_readiness(Duration::ZERO);
+    context.now = Duration::from_secs(60);
+    proposer.advance_turn(
+        &mut context,
+        &mut Downloader::default(),
+        &mut endorser,
+        &mut Source { own_number: OWN },
+    );
+    let message =
+        context.get_hasher().hash_statement(&Statement::Endorsement { position, entry: Hash::ZERO });
+    for (sender, keys) in (0..).zip(&fixture.keys[..committee.get_quorum()]) {
+        proposer.handle_endorsement(
+            sender,
+            Hash::ZERO,
+            Bytes(sign_message(&keys.vote_key, &message).to_uncompressed()),
+        );
+    }
+    let find_broadcast = |delay_ms| {
+        context.now = Duration::from_millis(60_000 + delay_ms);
+        proposer.collect_endorsements(&mut context, &endorser, committee);
+        let mut messages = take_messages(&mut context).into_iter();
+        let (recipients, _) = messages.find(|(_, message)| matches!(message, Message::Agreement(_)))?;
+        Some((delay_ms, recipients.len()))
+    };
+    (0..3000).step_by(50).find_map(find_broadcast).expect("the proposer broadcasts the quorum")
+}
+
+#[test]
+fn quorum_waits_for_the_better_proposers_and_is_paced_from_rank_16() {
+    let broadcasts =
+        [(15, 0), (15, 1), (15, 15)].map(|(index, count)| measure_quorum_broadcast(index, count));
+    assert_eq!(broadcasts, [(0, 39), (250, 39), (1000, 39)]);
+    let (delay_ms, recipient_count) = measure_quorum_broadcast(16, 16);
+    assert!(delay_ms == 1000 && recipient_count < 39, "{recipient_count} recipients after {delay_ms} ms");
 }
