@@ -311,18 +311,7 @@ fn handoff_ends_on_idle_links_after_a_change_of_route() {
 
 /// The brake takes the longer route for a queue, and must not hold the repair for which S6 waits.
 #[test]
-fn repair_that_ends_a_stall_is_prompt_after_a_change_of_route() {
-    assert_repair_ends_stall(Duration::from_secs(15));
-}
-
-/// Expected to fail: the quorum waits for the whole repair.
-#[test]
-#[should_panic(expected = "P6: ")]
 fn repair_after_a_change_of_route_keeps_finality_within_its_limit() {
-    assert_repair_ends_stall(LATENCY_LIMIT);
-}
-
-fn assert_repair_ends_stall(limit: Duration) {
     let mut simulation = start_chain(Parameters::new_with_hardware(0, 4));
     simulation.crash_node(3);
     simulation.advance_time(simulation.genesis.schedule.round_interval * 400);
@@ -332,7 +321,7 @@ fn assert_repair_ends_stall(limit: Duration) {
     let (started_at, final_height) = (simulation.now, simulation.get_final_height().unwrap());
     wait_for_height(&mut simulation, final_height + 3);
     let duration = simulation.now - started_at;
-    assert!(duration < limit, "P6: the stall lasts {duration:?}");
+    assert!(duration < LATENCY_LIMIT, "P6: the stall lasts {duration:?}");
 }
 
 #[test]
