@@ -15,6 +15,8 @@ use crate::timer::Timer;
 /// The initial and the smallest window, in dealings.
 const INITIAL_DEALING_COUNT: usize = 4;
 const MIN_DEALING_COUNT: usize = 2;
+/// A download on a new stream takes up to this many round trips on an idle link.
+const DOWNLOAD_ROUND_TRIP_COUNT: u32 = 6;
 /// In this many `max_round_trip`, the queue of a larger window would reach the probes.
 const PERIOD_ROUND_TRIP_COUNT: u32 = 4;
 /// The queue of a doubled window delays votes by about one response time, so it grows by its size over this.
@@ -48,6 +50,13 @@ fn estimate_size(context: &Context, request: Request) -> usize {
     request.estimate_response_size(context.get_certifying_committee().get_size())
 }
 
+/// Returns the bytes that are in flight at the needed rate (B3) on an idle link. A smaller window would make one member
+/// late, and with it every dealer that awaits its acknowledgement.
+fn compute_needed_size(context: &Context, round_trip: Duration) -> usize {
+    let duration = context.config.fetch_timeout + round_trip * DOWNLOAD_ROUND_TRIP_COUNT;
+    (context.pace.compute_protected_rate() * duration.as_secs_f64()) as usize
+}
+
 impl DownloadWindow {
     #[cfg(test)]
     pub fn with_size(size: usize) -> Self {
@@ -56,7 +65,7 @@ impl DownloadWindow {
 
     /// Returns the window in bytes. After each period in which it was full without a queue, it grows by the timely
     /// responses, at most twofold. It grows at least by `item_size`, since its sources may be withholding.
-    pub fn poll_size(&mut self, context: &Context, item_size: usize) -> usize {
+    pub fn poll_size(&mut self, context: &Context, item_size: usize, round_trip: Duration) -> usize {
         let size = self.get_size(context);
         if self.grows_at.take_if(|time| context.now >= *time).is_some() {
             let timely_size = std::mem::take(&mut self.timely_size);
@@ -67,14 +76,20 @@ impl DownloadWindow {
                 self.size = Some(size + if self.has_shrunk { growth / STEP_DIVISOR } else { growth });
             }
         }
-        self.get_size(context)
+        // A larger item makes the window grow quickly enough, and several at once would delay a height.
+        let has_only_dealings = item_size <= estimate_size(context, Request::Dealing(Hash::ZERO));
+        self.get_size(context).max(if has_only_dealings {
+            compute_needed_size(context, round_trip)
+        } else {
+            0
+        })
     }
 
     /// Returns the bytes per second that a ceremony may upload (B6). All members' windows can name one source at once,
     /// and the signal of its queue takes the longer, the farther they are.
-    pub fn compute_upload_limit(&self, context: &Context) -> f64 {
+    pub fn compute_upload_limit(&self, context: &Context, round_trip: Duration) -> f64 {
         let quorum = context.get_certifying_committee().get_quorum();
-        let interval = context.estimate_quorum_round_trip() * UPLOAD_ROUND_TRIP_COUNT;
+        let interval = round_trip * UPLOAD_ROUND_TRIP_COUNT;
         let completions_size = estimate_size(context, Request::Completion(Hash::ZERO)) * quorum;
         let size = self.get_size(context).max(completions_size / UPLOAD_COMPLETION_DIVISOR);
         MIN_UPLOAD_LIMIT.max(size as f64 / interval.as_secs_f64())

@@ -32,7 +32,7 @@ pub(super) fn update_pace(
     context: &mut RootContext,
     planner: &mut Planner,
     progress: ChainProgress,
-    downloader: &Downloader,
+    downloader: &mut Downloader,
 ) {
     let outstanding_size = downloader.get_outstanding_size();
     let mut plan = planner.update_plan(context.now, progress, outstanding_size);

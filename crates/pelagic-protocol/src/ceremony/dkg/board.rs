@@ -1,6 +1,7 @@
 //! Obtains the dealings and completions that a pass requires, each at the expense of the peer that named it (R4).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pelagic_dkg::{Complaint, Dealing};
 use pelagic_safety::{CheckedCompletion, CheckedPart, DamagedCompletions, Exemption};
@@ -59,13 +60,17 @@ impl Board {
         }
     }
 
-    pub fn handle_verified_dealings(&mut self, verdicts: Vec<(Hash, Option<Arc<Dealing>>)>) {
-        self.verifier.finish_job();
+    pub fn handle_verified_dealings(&mut self, now: Duration, verdicts: Vec<(Hash, Option<Arc<Dealing>>)>) {
+        self.verifier.finish_job(now);
         verdicts.into_iter().for_each(|(hash, verdict)| self.items.set_dealing(hash, verdict));
     }
 
-    pub fn handle_verified_completions(&mut self, verdicts: Vec<(Hash, Option<CheckedCompletion>)>) {
-        self.verifier.finish_job();
+    pub fn handle_verified_completions(
+        &mut self,
+        now: Duration,
+        verdicts: Vec<(Hash, Option<CheckedCompletion>)>,
+    ) {
+        self.verifier.finish_job(now);
         verdicts.into_iter().for_each(|(hash, verdict)| self.items.set_completion(hash, verdict));
     }
 

@@ -264,12 +264,12 @@ impl Registry {
         let request = Request::Registration(self.position);
         let interval = context.get_repeat_interval().max(context.get_spaced_broadcast_duration() / 2);
         let missing = MissingSenders { present: missing, absent: Vec::new() };
-        // Until the own registration, the invitations ask for the same.
-        if self.own.is_some() || !self.needs_key_holders {
-            self.overdue.require_messages(context, downloader, request, missing, interval);
-        }
         self.window.take_if(|(header, _)| *header != plan.header);
         let (_, window) = self.window.get_or_insert((plan.header, Window::default()));
+        // Until the own registration, the invitations ask for the same. An absent receiver repeats its own when it returns.
+        if (self.own.is_some() || !self.needs_key_holders) && !window.is_closed() {
+            self.overdue.require_messages(context, downloader, request, missing, interval);
+        }
         window.poll_close(
             context,
             &plan.receivers,

@@ -297,9 +297,11 @@ impl Session {
                 receiver.handle_checked(signer, acknowledgements);
                 self.send_complaints(context, complaints);
             }
-            (SessionResult::DealingsVerified(verdicts), ..) => self.board.handle_verified_dealings(verdicts),
+            (SessionResult::DealingsVerified(verdicts), ..) => {
+                self.board.handle_verified_dealings(context.now, verdicts)
+            }
             (SessionResult::CompletionsVerified(verdicts), ..) => {
-                self.board.handle_verified_completions(verdicts)
+                self.board.handle_verified_completions(context.now, verdicts)
             }
             (SessionResult::PartsChecked(results), ..) => self.board.handle_checked_parts(results),
             (SessionResult::ComplaintsVerified { valid, false_accusers }, ..) => {

@@ -9,8 +9,9 @@ use pelagic_crypto::threshold::aggregate_signatures;
 use pelagic_dkg::DecryptionKey;
 use pelagic_types::bytes::Bytes;
 use pelagic_types::completion::{CeremonyParameters, Completion, HashedCompletion};
-use pelagic_types::entry::{CompleteDealing, Open, ReceiverKey};
+use pelagic_types::entry::{CompleteDealing, Open, OpenHeader, ReceiverKey};
 use pelagic_types::message::Request;
+use pelagic_types::report::CeremonyKind;
 use pelagic_types::statement::{Claim, build_bitmap};
 
 use super::board::Board;
@@ -36,6 +37,11 @@ pub(super) struct DealerItems {
 
 impl TestCeremony {
     pub fn new(committee_size: usize) -> Self {
+        Self::with_kind(committee_size, CeremonyKind::Genesis)
+    }
+
+    /// Only the header has this `kind`; the dealings are those of a genesis.
+    pub fn with_kind(committee_size: usize, kind: CeremonyKind) -> Self {
         let fixture = Fixture::new(committee_size);
         let (mut context, committee) = (fixture.create_context(0), fixture.genesis.committee.clone());
         let create_key = |_| {
@@ -44,7 +50,7 @@ impl TestCeremony {
             )))
         };
         let open = Open {
-            header: fixture.create_genesis_header(),
+            header: OpenHeader { kind, ..fixture.create_genesis_header() },
             keys: (0..committee_size).map(create_key).collect(),
         };
         let parameters =
@@ -109,22 +115,29 @@ impl TestCeremony {
         &mut self,
         mut require_items: impl FnMut(&mut Context, &mut Downloader, &mut Board) -> T,
     ) -> T {
-        let Self { context, board, .. } = self;
         for _ in 0..4 {
-            context.now += Duration::from_secs(1);
-            require_items(context, &mut Downloader::default(), board);
-            board.finish_pass(context, &mut Downloader::default());
-            for result in run_jobs(context, &MemoryStore::default()) {
-                let CeremonyResult::Session(_, result) = result else { continue };
-                match result {
-                    SessionResult::DealingsVerified(verdicts) => board.handle_verified_dealings(verdicts),
-                    SessionResult::CompletionsVerified(verdicts) => {
-                        board.handle_verified_completions(verdicts)
-                    }
-                    _ => panic!("unexpected job result"),
+            self.context.now += Duration::from_secs(1);
+            require_items(&mut self.context, &mut Downloader::default(), &mut self.board);
+            self.board.finish_pass(&mut self.context, &mut Downloader::default());
+            self.finish_jobs();
+        }
+        require_items(&mut self.context, &mut Downloader::default(), &mut self.board)
+    }
+
+    /// Runs the pending jobs, and passes on their results.
+    pub fn finish_jobs(&mut self) {
+        let Self { context, board, .. } = self;
+        for result in run_jobs(context, &MemoryStore::default()) {
+            let CeremonyResult::Session(_, result) = result else { continue };
+            match result {
+                SessionResult::DealingsVerified(verdicts) => {
+                    board.handle_verified_dealings(context.now, verdicts)
                 }
+                SessionResult::CompletionsVerified(verdicts) => {
+                    board.handle_verified_completions(context.now, verdicts)
+                }
+                _ => panic!("unexpected job result"),
             }
         }
-        require_items(context, &mut Downloader::default(), board)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pelagic_safety::{CheckedCompletion, Exemption};
 use pelagic_types::entry::CompleteDealing;
+use pelagic_types::report::CeremonyKind;
 
 use super::item_store::ItemStore;
 use super::jobs::{SessionResult, spawn_session_job, spawn_session_job_with_store};
@@ -16,6 +17,14 @@ use crate::timer::Timer;
 /// Dealings wait for this many others, or for this many batching delays. Each batch costs a sync of the journal, and
 /// a check of fewer than eight sub-shares costs as much as one of eight.
 const DEALING_BATCH_LIMITS: (usize, u32) = (32, 8);
+/// While more are being downloaded, completions wait for this many bytes, or for this many batching delays. A batch
+/// shares one pairing check, its buffers and its wake-ups.
+const COMPLETION_BATCH_LIMITS: (usize, u32) = (600_000, 16);
+/// A batch has at most about this many bytes, so that a lag soon stops the arithmetic.
+const MAX_COMPLETION_BATCH_SIZE: usize = 1_600_000;
+/// While finality lags, a handoff's batch is followed by a pause of this multiple of its duration. Threads of low
+/// priority still delay the others when they saturate a host.
+const LAG_PAUSE_MULTIPLE: u32 = 3;
 
 /// Which proofs of encryption a verification covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,19 +39,29 @@ pub(super) struct Verifier {
     exemption: Option<Exemption>,
     /// The bytes of such a ceremony's completions so far. Those beyond `max_completion_memory` move to the store.
     completion_size: usize,
-    /// Since when an unverified dealing has waited.
-    batch_started_at: Option<Duration>,
-    is_busy: bool,
+    /// Since when an unverified dealing has waited, and an unverified completion.
+    batch_started_at: [Option<Duration>; 2],
+    /// When the running job started.
+    busy_since: Option<Duration>,
+    /// When the pause after the last job ends.
+    paused_until: Duration,
 }
 
 impl Verifier {
     pub fn new(exemption: Option<Exemption>) -> Self {
-        Self { exemption, completion_size: 0, batch_started_at: None, is_busy: false }
+        Self {
+            exemption,
+            completion_size: 0,
+            batch_started_at: [None; 2],
+            busy_since: None,
+            paused_until: Duration::ZERO,
+        }
     }
 
     /// Must be called for the result of each job.
-    pub fn finish_job(&mut self) {
-        self.is_busy = false;
+    pub fn finish_job(&mut self, now: Duration) {
+        let duration = now - self.busy_since.take().unwrap_or(now);
+        self.paused_until = now + duration * LAG_PAUSE_MULTIPLE;
     }
 
     /// Starts the job for the next batch: of any dealings, or else of the `required` completions in that order. The
@@ -55,7 +74,9 @@ impl Verifier {
         required: &[(CompleteDealing, Proofs)],
     ) {
         let dealing_size = self.verify_dealings(context, items);
-        downloader.add_backlog(dealing_size + self.verify_completions(context, items, required));
+        let completion_size =
+            self.verify_completions(context, items, required, downloader.get_outstanding_size() > 0);
+        downloader.add_backlog(dealing_size + completion_size);
     }
 
     /// Returns the size of the unverified dealings.
@@ -63,14 +84,14 @@ impl Verifier {
         let mut batch: Vec<_> =
             items.iterate_unverified_dealings().map(|(hash, encoded)| (hash, encoded.clone())).collect();
         let size = batch.iter().map(|(_, encoded)| encoded.len()).sum();
-        if self.is_busy || batch.is_empty() {
+        if self.busy_since.is_some() || batch.is_empty() {
             return size;
         }
-        let deadline = *self.batch_started_at.get_or_insert(context.now)
+        let deadline = *self.batch_started_at[0].get_or_insert(context.now)
             + context.get_batching_delay() * DEALING_BATCH_LIMITS.1;
         if batch.len() >= DEALING_BATCH_LIMITS.0 || context.poll_deadline(Timer::Control, deadline) {
             batch.truncate(context.config.limits.verification_batch_size);
-            (self.is_busy, self.batch_started_at) = (true, None);
+            (self.busy_since, self.batch_started_at[0]) = (Some(context.now), None);
             spawn_session_job(context, items.get_parameters(), move |parameters, rng| {
                 let encodings: Vec<&[u8]> = batch.iter().map(|(_, encoded)| encoded.as_slice()).collect();
                 let verdicts = parameters.ceremony.verify_dealings(&encodings, rng);
@@ -90,6 +111,7 @@ impl Verifier {
         context: &mut Context,
         items: &ItemStore,
         required: &[(CompleteDealing, Proofs)],
+        is_downloading: bool,
     ) -> usize {
         let mut waiting = BTreeMap::new();
         for (order, (named, proofs)) in required.iter().enumerate() {
@@ -107,16 +129,28 @@ impl Verifier {
         }
         let mut waiting: Vec<_> = waiting.into_values().collect();
         let size = waiting.iter().map(|(_, _, completion, _)| completion.encryption.len()).sum();
-        if self.is_busy || waiting.is_empty() {
+        if self.busy_since.is_some() || waiting.is_empty() {
+            return size;
+        }
+        let deadline = *self.batch_started_at[1].get_or_insert(context.now)
+            + context.get_batching_delay() * COMPLETION_BATCH_LIMITS.1;
+        let is_batch_incomplete = is_downloading && size < COMPLETION_BATCH_LIMITS.0;
+        // A lag may last until a refresh has ended.
+        let is_yielding =
+            context.pace.is_lagging() && items.get_parameters().open.header.kind == CeremonyKind::Handoff;
+        if (is_batch_incomplete && !context.poll_deadline(Timer::Control, deadline))
+            || (is_yielding && !context.poll_deadline(Timer::Control, self.paused_until))
+        {
             return size;
         }
         waiting.sort_unstable_by_key(|(order, ..)| *order);
-        waiting.truncate(context.config.limits.verification_batch_size);
+        let max_count = MAX_COMPLETION_BATCH_SIZE.div_ceil((size / waiting.len()).max(1));
+        waiting.truncate(max_count.min(context.config.limits.verification_batch_size));
         let batch = waiting
             .into_iter()
             .map(|(_, dealing, completion, proofs)| (dealing.clone(), completion.clone(), proofs));
         let (batch, exemption) = (batch.collect::<Vec<_>>(), self.exemption.clone());
-        self.is_busy = true;
+        (self.busy_since, self.batch_started_at[1]) = (Some(context.now), None);
         self.completion_size +=
             batch.iter().map(|(_, completion, _)| completion.encryption.len()).sum::<usize>();
         let exceeds_memory =
@@ -138,11 +172,44 @@ impl Verifier {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_safety::CheckedCompletion;
     use pelagic_types::completion::{Completion, HashedCompletion};
 
+    use super::*;
     use crate::ceremony::dkg::test_ceremony::TestCeremony;
     use crate::ceremony::reconfiguration::Preparation;
+    use crate::pacing::Plan;
+
+    /// Returns after how many seconds each of two completions is verified, if a job takes one.
+    fn measure_verifications(kind: CeremonyKind, is_lagging: bool) -> [u64; 2] {
+        let mut ceremony = TestCeremony::with_kind(4, kind);
+        let all = [1, 2].map(|dealer| ceremony.create_items(dealer, true));
+        all.iter().for_each(|items| ceremony.deliver_items(items));
+        ceremony.run_passes(|_, _, _| ());
+        let plan = Plan { has_ceremony_traffic: true, ..Plan::new(1e6, if is_lagging { 1 } else { 2 }) };
+        ceremony.context.pace.set_plan(plan);
+        all.map(|items| {
+            let started_at = ceremony.context.now;
+            while ceremony.board.items.find_complete(&items.name).is_none() {
+                let (TestCeremony { context, board, .. }, downloader) =
+                    (&mut ceremony, &mut Downloader::default());
+                board.require_announced(context, downloader, items.name);
+                board.finish_pass(context, downloader);
+                context.now += Duration::from_secs(1);
+                ceremony.finish_jobs();
+            }
+            (ceremony.context.now - started_at).as_secs()
+        })
+    }
+
+    #[test]
+    fn only_a_handoff_pauses_between_its_batches_while_finality_lags() {
+        let inputs =
+            [(CeremonyKind::Handoff, true), (CeremonyKind::Handoff, false), (CeremonyKind::Refresh, true)];
+        assert_eq!(
+            inputs.map(|(kind, is_lagging)| measure_verifications(kind, is_lagging)),
+            [[1, 4], [1, 1], [1, 1]]
+        );
+    }
 
     #[test]
     fn verifies_a_skipped_proof_only_for_a_proposer() {

@@ -123,6 +123,10 @@ impl Window {
         self.quorum_at
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
     /// K8: returns whether `q` of the `receivers` have arrived, and the `missing_count` others have had their time. That is
     /// the duration of `limits`, or longer while others keep arriving: each one that is left out costs
     /// everyone more arithmetic.
