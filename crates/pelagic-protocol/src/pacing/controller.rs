@@ -33,6 +33,8 @@ pub(super) struct Signal {
     pub is_confirmed: bool,
     /// Up to this rate, the delay is not attributed to the downloads.
     pub protected_rate: f64,
+    /// Up to this rate, it does not count at all.
+    pub guaranteed_rate: f64,
 }
 
 /// Its rates are in bytes per second.
@@ -94,7 +96,9 @@ impl CongestionController {
     /// After a confirmed queue, a ceremony stays below the rate that caused it. A delay that is not confirmed shows a host
     /// that stalls, whose earlier queues a lower rate would not have prevented.
     pub fn record_signal(&mut self, now: Duration, planned_rate: f64, signal: Signal) {
-        let Signal { delay_ratio, is_confirmed, protected_rate } = signal;
+        let Signal { delay_ratio, is_confirmed, protected_rate, guaranteed_rate } = signal;
+        let protected_rate = protected_rate.max(guaranteed_rate);
+        self.held_rate = self.held_rate.max(guaranteed_rate);
         let is_protected = self.limit_rate(planned_rate) < protected_rate;
         self.update_limit(now, planned_rate, if is_protected { 0.0 } else { delay_ratio }, protected_rate);
         if let Some(rate) = self.congesting_rate.filter(|_| is_confirmed && !is_protected) {
@@ -153,7 +157,7 @@ mod tests {
             self.record_signal(
                 now,
                 planned_rate,
-                Signal { delay_ratio, is_confirmed: false, protected_rate: 0.0 },
+                Signal { delay_ratio, is_confirmed: false, protected_rate: 0.0, guaranteed_rate: 0.0 },
             );
         }
     }
@@ -176,7 +180,7 @@ mod tests {
         let rates = [false, true].map(|is_confirmed| {
             let mut controller = CongestionController::new(2e3);
             controller.set_demand(Demand::Ceremony);
-            let signal = Signal { delay_ratio: 4.0, is_confirmed, protected_rate: 0.0 };
+            let signal = Signal { delay_ratio: 4.0, is_confirmed, protected_rate: 0.0, guaranteed_rate: 0.0 };
             (0..2).for_each(|step| controller.record_signal(UPDATE_INTERVAL * step, 1e6, signal));
             (2..20).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 0.0));
             controller.limit_rate(1e6) as u32 / 100_000
@@ -191,7 +195,7 @@ mod tests {
         controller.record_signal(
             Duration::ZERO,
             2e5,
-            Signal { delay_ratio: 4.0, is_confirmed: true, protected_rate: 0.0 },
+            Signal { delay_ratio: 4.0, is_confirmed: true, protected_rate: 0.0, guaranteed_rate: 0.0 },
         );
         // Dishonest peers form the median for a moment every 10 s.
         for step in 1..400 {
