@@ -45,3 +45,6 @@ No run of the simulator showed a late height, before or after. The cluster's 7 s
 
 In one handoff of 400 with a third paused, before late proposers repeated less to absent members, the last endorsement came about 25 s after the first. Nobody objected, the requests for completions only declined,
 and all members together sent at most 3,600 announcements per second, averaged over 5 s. An earlier run of 400 had up to 9,000. The run of 1,000 was not repeated.
+
+A later run, with one host that lost 58% of its time, carried over with 266 of 267 endorsements. Each member had checked one draft, and nobody objected. But the last tiers sent 8,100 announcements and 4,800 endorsements
+per second for 4 s, which is about 45 messages per member, also on that host. Asking the missing members first is the next thing to try.
