@@ -79,3 +79,8 @@ changed 573–586 / 922–984 with 42 packets to 563–581 / 898–935 with 42 t
 
 **Limits.** A liar can still delay each member once per 10 minutes, so one that picks a new victim at each height keeps about a tenth of the heights slow, at up to 1,043 ms. That is calculated, not scripted.
 An attack that begins before any correct member has a lease lasts some seconds, since each member needs its own evidence.
+
+With witnesses only every 250 ms, the first 6 s of *two* had maxima of 1,849, 2,817 and 2,464 ms. Letting that rank announce at every height made them 1,591, 1,115 and 1,113, and is in the product. One of 16 further seeds still took 2,795.
+Halving the deadline gave 1,564, 1,007 and 787, but would suspect more correct collectors, and was not measured on stalling hosts.
+
+On processes, once and on a shared machine, *two* had 6,806 / 7,883 ms from its tenth second with 68e770c7. With suspects, before that last change, it had 567 / 1,024, after a start of 2,674.

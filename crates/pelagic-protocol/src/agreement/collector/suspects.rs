@@ -77,7 +77,7 @@ impl Suspects {
         }
     }
 
-    /// Makes the witness of `step` a standing collector if the nearby ones, or else all, are suspects. They may serve each
+    /// Makes the first rank of `step` a standing collector if the nearby ones, or else all, are suspects. They may serve each
     /// witness promptly, so that none would replace them for being late.
     pub fn replace_suspects(
         &self,
@@ -87,7 +87,8 @@ impl Suspects {
         step: Step,
     ) {
         let Collection { committee, targets, own_index, .. } = collection;
-        if !targets.iterate_targets(step, Width::Normal).any(|index| Some(index) == *own_index) {
+        // At short rounds, most heights have no witness, but each has its rank.
+        if targets.iterate_targets(step, Width::Wide).next() != *own_index {
             return;
         }
         let (nearby, distant): (Vec<_>, Vec<_>) = standing
