@@ -82,5 +82,3 @@ An attack that begins before any correct member has a lease lasts some seconds, 
 
 With witnesses only every 250 ms, the first 6 s of *two* had maxima of 1,849, 2,817 and 2,464 ms. Letting that rank announce at every height made them 1,591, 1,115 and 1,113, and is in the product. One of 16 further seeds still took 2,795.
 Halving the deadline gave 1,564, 1,007 and 787, but would suspect more correct collectors, and was not measured on stalling hosts.
-
-On processes, once and on a shared machine, *two* had 6,806 / 7,883 ms from its tenth second with 68e770c7. With suspects, before that last change, it had 567 / 1,024, after a start of 2,674.
