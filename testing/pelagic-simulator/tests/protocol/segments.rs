@@ -273,12 +273,13 @@ fn sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk() {
 #[should_panic(expected = "has changed the bytes")]
 fn start_without_the_highest_record_restores_its_sealed_bytes() {
     let (mut simulation, height) = create_sealed_variants();
-    // A member that gets its own variant first keeps the bytes by chance.
-    for index in (0..3).cycle().take(9) {
+    // The journal still has the last certificates, and a member may get its own variant first.
+    let last_height = height.next_multiple_of(HANDOFF_HEIGHT) + HANDOFF_HEIGHT / 2;
+    stop_chain_at(&mut simulation, last_height);
+    for index in 0..3 {
         let expected = simulation.nodes[index].read_certificate(height);
         simulation.crash_node(index);
-        (height..=height.next_multiple_of(HANDOFF_HEIGHT))
-            .for_each(|height| simulation.corrupt_history_record(index, height));
+        (height..=last_height).for_each(|height| simulation.corrupt_history_record(index, height));
         simulation.start_node(index);
         wait_for_repair(&mut simulation, index, height, expected);
         simulation.advance_time(Duration::from_secs(5));
