@@ -316,6 +316,7 @@ impl Simulation {
 
     /// Moves the clock of node `index`, which must be running, forward by `duration`.
     pub fn advance_clock(&mut self, index: usize, duration: Duration) {
+        self.checker.record_clock_jump(index, duration);
         self.nodes[index].get_process().advance_clock(&mut self.scheduler, duration);
     }
 

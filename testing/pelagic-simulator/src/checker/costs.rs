@@ -20,6 +20,8 @@ use crate::parameters::Parameters;
 const ITEM_SIZE: (usize, usize) = (1 << 10, 352);
 /// The arithmetic jobs that do not depend on the committee's size, and those per member.
 const JOB_COUNTS: (usize, usize) = (24, 4);
+/// A report without a seal is rebuilt and checked at most every 80 s (G1). Only a test that advances a clock lasts that long.
+const REPORT_JOB_INTERVAL: Duration = Duration::from_secs(40);
 
 /// The position, the proposer and the encoded [`DraftKind`].
 type ProposalKey = (LogPosition, usize, Vec<u8>);
@@ -36,6 +38,8 @@ struct Account {
     distinct_size: usize,
     requested_drafts: BTreeSet<Hash>,
     job_count: usize,
+    /// By how much a test has advanced its clock.
+    skipped_time: Duration,
 }
 
 #[derive(Default)]
@@ -60,6 +64,10 @@ impl Costs {
     pub fn record_start(&mut self, index: usize) {
         self.accounts.remove(&index);
         self.stored_sharing_counts.retain(|(owner, _), _| *owner != index);
+    }
+
+    pub fn record_clock_jump(&mut self, index: usize, duration: Duration) {
+        self.accounts.entry(index).or_default().skipped_time += duration;
     }
 
     pub fn check_effect(&mut self, cluster: Cluster<'_>, index: usize, effect: &Effect) {
@@ -192,11 +200,12 @@ impl Costs {
             && loss_probability + regional_loss_probability.unwrap_or(0.0) == 0.0
             && !cluster.nodes.iter().any(|node| node.is_dishonest());
         let max_copied_size = if is_reliable { item_size.max(account.distinct_size / 2) } else { usize::MAX };
+        let report_job_count = account.skipped_time.div_duration_f64(REPORT_JOB_INTERVAL) as usize;
         for (name, cost, limit) in [
             ("drafts", account.requested_drafts.len(), draft_count),
             ("bytes", account.downloaded_size, item_count * item_size),
             ("copied bytes", account.downloaded_size - account.distinct_size, max_copied_size),
-            ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count),
+            ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count + report_job_count),
         ] {
             assert!(
                 cost <= limit,

@@ -103,6 +103,10 @@ impl Checker {
         }
     }
 
+    pub fn record_clock_jump(&mut self, index: usize, duration: Duration) {
+        self.costs.record_clock_jump(index, duration);
+    }
+
     pub fn record_start(&mut self, index: usize) {
         self.publications.record_start(index);
         self.durability.record_start(index);

@@ -278,7 +278,7 @@ fn start_without_the_highest_record_restores_its_sealed_bytes() {
     stop_chain_at(&mut simulation, last_height);
     for index in 0..3 {
         let expected = simulation.nodes[index].read_certificate(height);
-        simulation.crash_node(index);
+        simulation.crash_node_with_loss(index, &[]);
         (height..=last_height).for_each(|height| simulation.corrupt_history_record(index, height));
         simulation.start_node(index);
         wait_for_repair(&mut simulation, index, height, expected);
