@@ -1,6 +1,6 @@
 # A proposal that omits tallies delayed the next proposer past the report timeout
 
-**Found** when a change to the pacing moved the schedule of `proposer_that_selects_the_worst_tallies_gets_no_signature`, which then failed.
+**Found** when other changes moved the schedule of `proposer_that_selects_the_worst_tallies_gets_no_signature`, which then failed.
 
 **Cause.** The dishonest member had rank 0. The reviewers refused its report, but still counted it as a rival, so rank 1 waited four turns instead of one. In an epoch of 16 s that is
 9.3 s, and the report timeout is 8 s. The next repetition of the refused proposal then got a signature.

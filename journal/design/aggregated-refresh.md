@@ -32,3 +32,8 @@ One simulated run each, with the model arithmetic.
 
 A member that registers and then crashes or withholds its step delays the refresh by the attempt's time: 10 s at 64 members, and 20.5 s at 400. The attempt gets only what the Open has left of its waits, so the worst case is
 unchanged at the default windows. A refresh with an absent member does not aggregate.
+
+## On real processes
+
+One run each, with the other changes of that day. 400 members on 24 hosts had their shares after 26 s instead of 39; the first 12 s went to the restarts and registrations. With 100 members and a host that loses 80% of its
+time, on a shared machine, they took 18 s, and before had none after 52 s.

@@ -231,7 +231,13 @@ impl Board {
     /// Starts the verification of what this pass has required, and evicts the rest.
     pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
         self.required.extend(self.selected.drain(..).map(|named| (named, Proofs::Assigned)));
-        self.verifier.verify_items(context, downloader, &self.items, &self.required);
+        self.verifier.verify_items(
+            context,
+            downloader,
+            &self.items,
+            &self.required,
+            self.is_downloading_dealings,
+        );
         if let Some(parts) = &mut self.parts {
             parts.finish_pass(context, &self.items);
         }

@@ -22,9 +22,11 @@ const DEALING_BATCH_LIMITS: (usize, u32) = (32, 8);
 const COMPLETION_BATCH_LIMITS: (usize, u32) = (600_000, 16);
 /// A batch has at most about this many bytes, so that a lag soon stops the arithmetic.
 const MAX_COMPLETION_BATCH_SIZE: usize = 1_600_000;
-/// While finality lags, a handoff's batch is followed by a pause of this multiple of its duration. Threads of low
-/// priority still delay the others when they saturate a host.
-const LAG_PAUSE_MULTIPLE: u32 = 3;
+/// While the verification yields, a batch is followed by a pause of this multiple of its duration. Threads of low priority
+/// still delay the others when they saturate a host.
+const PAUSE_MULTIPLE: u32 = 3;
+/// It then has at most this many proofs, since no job interrupts another.
+const YIELDING_BATCH_SIZE: usize = 2;
 
 /// Which proofs of encryption a verification covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +49,15 @@ pub(super) struct Verifier {
     paused_until: Duration,
 }
 
+/// Returns whether all members await this validator's completion, or finality lags during a handoff. A lag may last until a
+/// refresh has ended.
+fn must_yield(context: &Context, items: &ItemStore) -> bool {
+    let parameters = items.get_parameters();
+    let own = parameters.dealers.find_member(&context.own_keys).map(|index| items.get_announcement(index));
+    own.is_some_and(|own| own.dealing.is_some() && own.completion.is_none())
+        || (context.pace.is_lagging() && parameters.open.header.kind == CeremonyKind::Handoff)
+}
+
 impl Verifier {
     pub fn new(exemption: Option<Exemption>) -> Self {
         Self {
@@ -61,21 +72,24 @@ impl Verifier {
     /// Must be called for the result of each job.
     pub fn finish_job(&mut self, now: Duration) {
         let duration = now - self.busy_since.take().unwrap_or(now);
-        self.paused_until = now + duration * LAG_PAUSE_MULTIPLE;
+        self.paused_until = now + duration * PAUSE_MULTIPLE;
     }
 
     /// Starts the job for the next batch: of any dealings, or else of the `required` completions in that order. The
-    /// `downloader` counts the waiting items as in flight.
+    /// `downloader` counts the waiting items as in flight. Dealers await the acknowledgements, so the completions yield while
+    /// it `is_downloading_dealings`.
     pub fn verify_items(
         &mut self,
         context: &mut Context,
         downloader: &mut Downloader,
         items: &ItemStore,
         required: &[(CompleteDealing, Proofs)],
+        is_downloading_dealings: bool,
     ) {
         let dealing_size = self.verify_dealings(context, items);
-        let completion_size =
-            self.verify_completions(context, items, required, downloader.get_outstanding_size() > 0);
+        let is_downloading = downloader.get_outstanding_size() > 0;
+        let is_yielding = is_downloading_dealings || must_yield(context, items);
+        let completion_size = self.verify_completions(context, items, required, is_downloading, is_yielding);
         downloader.add_backlog(dealing_size + completion_size);
     }
 
@@ -112,6 +126,7 @@ impl Verifier {
         items: &ItemStore,
         required: &[(CompleteDealing, Proofs)],
         is_downloading: bool,
+        is_yielding: bool,
     ) -> usize {
         let mut waiting = BTreeMap::new();
         for (order, (named, proofs)) in required.iter().enumerate() {
@@ -135,16 +150,16 @@ impl Verifier {
         let deadline = *self.batch_started_at[1].get_or_insert(context.now)
             + context.get_batching_delay() * COMPLETION_BATCH_LIMITS.1;
         let is_batch_incomplete = is_downloading && size < COMPLETION_BATCH_LIMITS.0;
-        // A lag may last until a refresh has ended.
-        let is_yielding =
-            context.pace.is_lagging() && items.get_parameters().open.header.kind == CeremonyKind::Handoff;
         if (is_batch_incomplete && !context.poll_deadline(Timer::Control, deadline))
             || (is_yielding && !context.poll_deadline(Timer::Control, self.paused_until))
         {
             return size;
         }
         waiting.sort_unstable_by_key(|(order, ..)| *order);
-        let max_count = MAX_COMPLETION_BATCH_SIZE.div_ceil((size / waiting.len()).max(1));
+        let max_count = match is_yielding && size > 0 {
+            true => YIELDING_BATCH_SIZE,
+            false => MAX_COMPLETION_BATCH_SIZE.div_ceil((size / waiting.len()).max(1)),
+        };
         waiting.truncate(max_count.min(context.config.limits.verification_batch_size));
         let batch = waiting
             .into_iter()
@@ -180,8 +195,10 @@ mod tests {
     use crate::pacing::Plan;
 
     /// Returns after how many seconds each of two completions is verified, if a job takes one.
-    fn measure_verifications(kind: CeremonyKind, is_lagging: bool) -> [u64; 2] {
+    fn measure_verifications(kind: CeremonyKind, is_lagging: bool, is_own_complete: bool) -> [u64; 2] {
         let mut ceremony = TestCeremony::with_kind(4, kind);
+        let own = ceremony.create_items(0, true);
+        ceremony.announce_items(&own, is_own_complete);
         let all = [1, 2].map(|dealer| ceremony.create_items(dealer, true));
         all.iter().for_each(|items| ceremony.deliver_items(items));
         ceremony.run_passes(|_, _, _| ());
@@ -202,11 +219,16 @@ mod tests {
     }
 
     #[test]
+    fn completions_yield_to_the_own_one() {
+        assert_eq!(measure_verifications(CeremonyKind::Refresh, false, false), [1, 4]);
+    }
+
+    #[test]
     fn only_a_handoff_pauses_between_its_batches_while_finality_lags() {
         let inputs =
             [(CeremonyKind::Handoff, true), (CeremonyKind::Handoff, false), (CeremonyKind::Refresh, true)];
         assert_eq!(
-            inputs.map(|(kind, is_lagging)| measure_verifications(kind, is_lagging)),
+            inputs.map(|(kind, is_lagging)| measure_verifications(kind, is_lagging, true)),
             [[1, 4], [1, 1], [1, 1]]
         );
     }
