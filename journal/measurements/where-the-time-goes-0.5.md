@@ -8,3 +8,4 @@ Each was written before its cluster started.
    Traced runs of `regions/ordinary-network` and `regions/all-present`, and the first without a trace.
 2. **Which messages and threads make the failing fault scenarios late, with 400 members on 24 hosts?** One machine shows neither their packets nor a slow host. Traced runs of 68e770c7 on three deployments.
 3. **What delays 400 members at 100 ms on hosts of 8 cores, and the heights of `regions/dishonest`? Do paced handshakes shorten a restart of 400?** Three deployments, traced.
+4. **What do the spaced ceremony messages, the sliced scrub and narrow forks change at 400?** Traced runs of the main job and of the scenarios that failed.
