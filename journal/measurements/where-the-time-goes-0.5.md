@@ -10,3 +10,4 @@ Each was written before its cluster started.
 3. **What delays 400 members at 100 ms on hosts of 8 cores, and the heights of `regions/dishonest`? Do paced handshakes shorten a restart of 400?** Three deployments, traced.
 4. **What do the spaced ceremony messages, the sliced scrub and narrow forks change at 400?** Traced runs of the main job and of the scenarios that failed.
 5. **Would `SCHED_IDLE` for the arithmetic thread shorten the heights of a handoff, and what do the cheaper heights gain?** Clusters differ too much for separate runs, so a script switches the policy every 6 s within one.
+6. **Does one budget for retries end the peaks beside a slow host?** Traced runs of the main job and of `exact-quorum`.
