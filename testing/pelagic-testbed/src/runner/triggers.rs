@@ -132,7 +132,6 @@ mod tests {
     use serde_json::json;
     use tokio::time::{sleep, timeout};
 
-    use super::*;
     use crate::runner::{Part, PartOptions};
 
     /// Without validators, only the test sets a part's status.
