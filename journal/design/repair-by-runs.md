@@ -62,6 +62,8 @@ The first guess, that `is_overloaded` stopped the copies, was wrong; `is_congest
 
 ## What remains
 
+[A later entry](retry-budget.md) deals with items 1, 2 and 4.
+
 Traces are `PELAGIC_SEED_OFFSET=<1,000 times the run>` on the model's test binary, which `measure-failure-rates` builds.
 
 1. **A lag still has two stable states.** Its narrow steps take 1.8 s under jitter and 2% loss, and it ends only below 1 s. `burst_drains_under_jitter_and_loss` stays there in run 1 of 9. Ending a lag at

@@ -45,19 +45,35 @@ pub(crate) fn is_backlogged(context: &Context) -> bool {
 }
 
 /// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
-/// delay were part of `max_round_trip`. In a lag, a short one grows by twice the queueing delay, since a signature and its
-/// outcome wait in the same queues whatever the delay.
+/// delay were part of `max_round_trip`.
 pub(crate) fn poll_scaled_delay(
     context: &mut Context,
     timer: Timer,
     start: Duration,
     delay: Duration,
 ) -> bool {
-    if !context.poll_deadline(timer, start + delay) {
-        return false;
+    context.poll_deadline(timer, start + delay)
+        && poll_extension(context, timer, start, delay, compute_queueing_delay(context))
+}
+
+/// Like [`poll_scaled_delay`], for a collector's wait that no slow signer is part of. Only a queue that most paths share
+/// lengthens it.
+pub(crate) fn poll_collector_delay(context: &mut Context, start: Duration, delay: Duration) -> bool {
+    context.poll_deadline(Timer::Collection, start + delay) && {
+        let queueing_delay = compute_queueing_delay(context).min(context.get_queueing_delay());
+        poll_extension(context, Timer::Collection, start, delay, queueing_delay)
     }
+}
+
+/// In a lag, a short `delay` grows by twice `queueing_delay`, since a signature and its outcome wait in the same queues.
+fn poll_extension(
+    context: &mut Context,
+    timer: Timer,
+    start: Duration,
+    delay: Duration,
+    queueing_delay: Duration,
+) -> bool {
     let max_round_trip = context.config.max_round_trip;
-    let queueing_delay = compute_queueing_delay(context);
     let mut scaled_delay =
         delay.mul_f64((1.0 + queueing_delay.div_duration_f64(max_round_trip)).min(MAX_FACTOR));
     if context.is_lagging() && !delay.is_zero() {
@@ -93,6 +109,39 @@ mod tests {
                 poll_scaled_delay(&mut context, Timer::Agreement, start, Duration::from_millis(400))
             });
             assert_eq!(expiry_ms, Some(expected_ms));
+        }
+    }
+
+    /// Returns a validator of exactly `q`, whose newest samples have the queueing delays `delays_ms`.
+    fn create_exact_quorum(delays_ms: [u64; 6]) -> Context {
+        let fixture = Fixture::new(10);
+        let mut context = fixture.create_context(0);
+        for (second, delays_ms) in [(0, [0; 6]), (1, delays_ms)] {
+            let samples =
+                (1..).zip(delays_ms).map(|(index, ms)| (fixture.get_peer(index), Duration::from_millis(ms)));
+            context.now = Duration::from_secs(second);
+            context.record_round_trips(&Vec::from_iter(samples));
+        }
+        context
+    }
+
+    #[test]
+    fn slow_signer_extends_a_timeout_but_not_the_wait_of_a_collector() {
+        let mut context = create_exact_quorum([0, 0, 0, 0, 0, 2000]);
+        let (start, delay) = (Duration::from_millis(880), Duration::from_millis(120));
+        assert!(!poll_scaled_delay(&mut context, Timer::Agreement, start, delay));
+        assert!(poll_collector_delay(&mut context, start, delay));
+        assert!(!poll_collector_delay(&mut create_exact_quorum([2000; 6]), start, delay));
+    }
+
+    #[test]
+    fn jitter_is_no_standing_queue() {
+        for (delays_ms, expected) in
+            [([10, 50, 80, 100, 130, 190], false), ([90, 95, 100, 100, 105, 110], true)]
+        {
+            let mut context = create_exact_quorum(delays_ms);
+            context.set_lagging(true);
+            assert_eq!((is_overloaded(&context), has_standing_queue(&context)), (true, expected));
         }
     }
 

@@ -80,7 +80,7 @@ impl Context {
         self.is_lagging
     }
 
-    /// Records whether heights open in runs that are long enough to be handled in batches (C9).
+    /// Records whether the messages of a backlog are handled in batches (C9).
     pub fn set_batching(&mut self, is_batching: bool) {
         self.is_batching = is_batching;
     }

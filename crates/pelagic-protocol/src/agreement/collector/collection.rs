@@ -18,7 +18,7 @@ use super::standing::{StandingCollectors, is_distant};
 use super::targets::{Targets, Width};
 use super::timeouts::AwaitedOutcome;
 use super::voters::get_vote_tolerance;
-use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::agreement::overload::{is_overloaded, poll_collector_delay, poll_scaled_delay};
 use crate::context::Context;
 use crate::replica::Progress;
 use crate::timer::Timer;
@@ -329,7 +329,7 @@ impl Hedge<'_> {
         let multiple =
             if collection.is_queued && context.is_lagging() { BACKLOG_HEDGING_MULTIPLE } else { 1 };
         let delay = delay * multiple + context.config.hedging_delay * turn as u32 / HEDGING_STEP_DIVISOR;
-        poll_scaled_delay(context, Timer::Collection, self.quorum_at, delay)
+        poll_collector_delay(context, self.quorum_at, delay)
     }
 
     /// Returns whether the outcome is so late that this validator would serve its region better (C11).

@@ -16,7 +16,7 @@ use super::collection::Collection;
 use super::recipients::Source;
 use super::standing::is_distant;
 use super::{Collector, timeouts::AwaitedOutcome};
-use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::agreement::overload::{compute_queueing_delay, is_overloaded, poll_collector_delay};
 use crate::context::Context;
 use crate::timer::Timer;
 
@@ -45,6 +45,14 @@ pub(super) struct Repair {
 /// Returns the time between two notices. A member's timeout survives the loss of one.
 fn get_notice_interval(context: &Context) -> Duration {
     context.config.max_round_trip * 2 / 5
+}
+
+/// Returns how much longer a silent member may take, because its signature is probably in a queue.
+fn compute_silence_allowance(context: &Context) -> Duration {
+    let max_round_trip = context.config.max_round_trip;
+    let slow_signer_delay = compute_queueing_delay(context).saturating_sub(context.get_queueing_delay());
+    let is_queued = context.is_lagging() && is_overloaded(context);
+    slow_signer_delay.min(max_round_trip * 4) + max_round_trip * 2 * u32::from(is_queued)
 }
 
 /// Returns which members have sent a signature of `step`, by index, unless they are a quorum.
@@ -93,10 +101,10 @@ impl Collector {
             let delay = self.sources.compute_repair_delay(context, awaited.step);
             let near_delay = self.sources.compute_near_repair_delay(context, awaited.step);
             let end = awaited.progress_at + context.config.max_round_trip * MAX_WAIT_ROUND_TRIP_COUNT;
-            if !poll_scaled_delay(context, Timer::Collection, awaited.signed_at, near_delay) {
+            if !poll_collector_delay(context, awaited.signed_at, near_delay) {
                 continue;
             }
-            if is_first && poll_scaled_delay(context, Timer::Collection, awaited.progress_at, delay) {
+            if is_first && poll_collector_delay(context, awaited.progress_at, delay) {
                 self.send_notice(context, height, awaited);
             }
             if context.now <= end {
@@ -209,9 +217,7 @@ impl Collector {
         let Some(collection) = self.collections.get_mut(&Position::Height(height)) else { return };
         let AwaitedOutcome { step, requests: (count, requested_at), .. } = awaited;
         let interval = get_notice_interval(context) * (1 << count.min(MAX_REQUEST_COUNT)) / 2;
-        if count >= MAX_REQUEST_COUNT
-            || !poll_scaled_delay(context, Timer::Collection, requested_at, interval)
-        {
+        if count >= MAX_REQUEST_COUNT || !poll_collector_delay(context, requested_at, interval) {
             return;
         }
         let Some(has_signed) = find_partial_signers(collection, step) else { return };
@@ -220,10 +226,8 @@ impl Collector {
             self.sources.compute_near_repair_delay(context, step),
             self.sources.compute_repair_delay(context, step),
         ];
-        let is_late = poll_scaled_delay(context, Timer::Collection, awaited.signed_at, delays[1]);
-        // The signature of a silent member is then probably in a queue.
-        let is_queued = context.is_lagging() && is_overloaded(context);
-        let queue_delay = context.config.max_round_trip * 2 * u32::from(is_queued);
+        let is_late = poll_collector_delay(context, awaited.signed_at, delays[1]);
+        let queue_delay = compute_silence_allowance(context);
         let is_overdue = |index: u16| {
             let is_distant = is_distant(context, &committee.get_peer(index));
             self.subscriptions.find_newest_signature(index, step).is_some_and(

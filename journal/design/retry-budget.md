@@ -1,0 +1,65 @@
+# The reaction to a lag
+
+## Problem
+
+Bugs [147](../bugs/147-retries-multiply-the-cost-of-a-slow-signer.md) and [152](../bugs/152-lags-that-outlast-their-cause.md). A late height caused more work, and what
+suppressed that work depended on the probes. They miss a slow signer, take jitter for a queue, and show a real queue only after seconds.
+
+## Decision
+
+Use what agreement itself observes, and let the probes only scale timers.
+
+| evidence | rule |
+| --- | --- |
+| The source says that it lacks signatures. | Ask the ranked collectors once, to check that. Draws, reserves and the streams wait. |
+| The suspected source delivers after all. | A false alarm costs 128 messages of one budget, which final heights earn. |
+| Slow outcomes keep arriving in a lag. | They restart the timers of the lowest height. This replaces the saturation's `4 R`. |
+| A higher height has its outcome. | This one is lost, so neither of those rules delays it. |
+| The lowest recent probe is far below the median. | That is jitter, and second copies continue. |
+
+Deleted: `has_long_queue` (no timeouts, no repair), the saturation's delay and its four gates on the repair, three separate budgets, the exemption of log entries, and the least run of an offer.
+`is_lagging`, `is_overloaded`, their union `is_backlogged`, `is_saturated` (sole collectors and held repetitions) and the pacing's `is_congested` remain.
+
+## Measurements
+
+Unless stated, these are means of the model build on a shared machine, with [this driver](retry-budget-driver.rs.txt) as a binary of the simulator. Other changes landed meanwhile, so only the
+figures of one row compare. With 4 to 12 seeds, a mean drain varies by about 20%, and that of `votes` by half.
+
+| change | scenario | without | with |
+| --- | --- | --- | --- |
+| A lag counts as overload for retries; the quorum's delay omits non-signers | `wipe`: the slowest height, s | 24.4 | 2.8 |
+| The budget, and notices that postpone attempts | `slow`: packets per height over the usual, with stalls of about 1 s | 3.6 | 2.1 |
+| All of the second commit | `late`: the same, in a lasting lag | 2.25 | 0.95 |
+| Only members that have signed draw tickets | `wipe`, s | 3.2 | 2.7 |
+| A member without a share holds view 0 | `wipe`, s | 2.8 | 2.1 |
+| Second copies under jitter | `jitter`: drain, s | 30 (13 before this work) | 2.2 to 3.8 |
+| No fallback under overload | `onelink`: drain, s | 27 | 18 |
+| Slow outcomes restart the timers | `proc`: drain, s | 6.0 | 4.1 |
+| Short delays grow by twice the queue, in a lag | `votes`: drain, s | 45 | 40 |
+| No lease under overload while a collector delivers | `proch`: late heights, % | 13.8 | 4.6 |
+| A retry behind a queue stays in a datagram | `exact7`: drain, s | 26 | 23 |
+| A restarted member's first vote quorum opens its pipeline | `recon`: drain, s; seeds of 40 above 2 s | 1.6; 1 | 1.3; 0 |
+| A proxy repairs, as a restarted collector is one | `j22`: seeds of 60 above 2 s | 6 | 1 |
+| Offers of short runs, and of outcomes that came with a signature | `j22`: seeds above 2 s | 5 of 120 | 2 of 160 |
+| A collector's waits ignore a slow signer | `sloss`: mean latency, s | 1.11 | 1.03 |
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| An expiry during a notice does nothing | Lying collectors delayed heights by up to 23 s, in 10 of 30 seeds. The check by the ranked collectors must stay prompt, and variants need retries. |
+| Notices that slow down from the start | A collector that is paused after a notice is replaced late: 3 to 11 of 36 seeds above 2 s. |
+| Any outcome restarts the timers | New heights kept a failed collector of the receipts in place for `10 R`. |
+| Subtracting the jitter from `is_overloaded` too | Busy processors look like jitter: `proc` took 8.4 s instead of 3.8. |
+| Ending a lag earlier, a second source in a lag, shorter runs | `jitter` stayed at 26 to 30 s. Only the copies mattered. |
+| Verifying tickets only at a wide position; a later first retry in a lag; narrow log entries; a longer hold of view 0; longer runs | Within the noise. |
+| Charging a peer's requests to the same budget | Not built: a dishonest collector could then use it up. |
+
+## What remains
+
+1. **75% load.** Behind one link, about half of the seeds exceed 20 s: the first retries close the streams to that host, and each reconnection costs more. On processors, about 1 of 12 exceeds 6 s;
+   `votes` exceeds 40 s in a third. So those tests keep their 50%. A heartbeat's answer, with a quorum per open height, takes up to a quarter of the bytes, and only a recovery needs those.
+2. **A stall of 1 s still doubles the packets** of its heights, since no cheaper check bounds a lie.
+3. **Lying collectors that also equivocate** exceed 2 s as often as before, in 4 or 5 of 96 seeds, but the worst took 2.5 to 4.5 s instead of 2.2.
+4. **A loss of 1 s at 20 ms rounds** takes 1.4 s instead of 1.2, and over 2 s in 2 of 12 seeds instead of none. The others' wide retries had repaired it by accident.
+5. **The first seconds after 33 of 100 disks are wiped** still exceed 2 s beside a slow host, which then also does the handshakes, polls and registrations.
