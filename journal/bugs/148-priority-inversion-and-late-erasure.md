@@ -20,9 +20,12 @@ validators, a refresh and two handoffs, on a shared machine:
 - **Fix.** 256 arenas, which are created on demand. The driver polls the channels that have a low-priority sender, and blocks have their own channel.
 - **Cost.** Memory rose from 25 to 26 MiB with 64 validators on six cores, together with the other changes of this round.
 - **Test.** `allocator_has_an_arena_for_each_thread`; 0.4.0 prints another number. The channels have none, since a test cannot preempt a sender within its push.
-- **Not fixed.** Short critical sections are still shared: memory that one thread allocates and another frees, tokio's inject queue, the history's index and `PeerSet`. No
+- **Later.** `PeerSet` has no lock, each lane has its own flag of a stall, and the protocol thread reads the own address's state from an atomic. In 45 s of a refresh beside a slow host, with 80% stolen,
+  its 16 protocol threads then waited 16 times, for at most 70 ms. All were `thread::park`, probably for a sync on a worker of their own priority; `perf` did not unwind those stacks. The arithmetic
+  got 0.8 to 2.8 ms/s instead of 0.3, and the shares came after 16 s, because a lag causes fewer retries. [A lower niceness](../design/restart-peak.md#what-failed) gained nothing.
+- **Not fixed.** Short critical sections are still shared: memory that one thread allocates and another frees, tokio's inject queue, the history's index and the table of host names. No
   run above showed a wait there. The reported waits for the router did not recur either; no low-priority thread takes that lock, so its holder probably waited for the allocator. A build
-  without `.cargo/config.toml` keeps the default arenas. The slow host's scripts were not run again.
+  without `.cargo/config.toml` keeps the default arenas.
 - **Rejected,** by argument. Equal priorities end every inversion, but leave the protocol thread half of a saturated host during a ceremony. mimalloc has no such locks, but kept twice the memory in
   [an earlier measurement](../design/node-runtime.md).
 

@@ -21,6 +21,8 @@ const INITIAL_WINDOW: usize = 32 * UNITS_PER_ATTEMPT;
 const MAX_WINDOW: usize = 128 * UNITS_PER_ATTEMPT;
 /// An attempt costs [`AttemptKind::get_cost`].
 const RETRY_RATE: Rate = Rate { cost_per_second: 16, burst: Duration::from_secs(4) };
+/// Its burst holds what a success pays for.
+const ABSENT_RATE: Rate = Rate { burst: Duration::from_secs(16), ..RETRY_RATE };
 /// Peers return together, so each success pays for this many attempts.
 const RETRIES_PER_SUCCESS: usize = 4;
 
@@ -33,7 +35,7 @@ pub(super) enum AttemptKind {
     First,
     /// One after a failure.
     Retry,
-    /// One after a refusal or several failures. The peer is probably down or cut off, and then dials by itself when it returns.
+    /// One after a refusal or many failures. The peer is probably down or cut off, and then dials by itself when it returns.
     Absent,
 }
 
@@ -85,21 +87,25 @@ impl DialBudget {
 
     /// Charges one attempt after a failure, or returns when that is possible.
     fn take_retry(&mut self, now: Instant, kind: AttemptKind, is_urgent: bool) -> Result<(), Instant> {
-        let limiter = self.get_limiter(kind);
-        let delay = limiter.compute_delay(now, RETRY_RATE);
+        let (limiter, rate) = self.get_limiter(kind);
+        let delay = limiter.compute_delay(now, rate);
         if !delay.is_zero() {
             return Err(now + delay);
         }
-        limiter.charge_cost(now, RETRY_RATE, kind.get_cost(is_urgent));
+        limiter.charge_cost(now, rate, kind.get_cost(is_urgent));
         Ok(())
     }
 
     fn record_return(&mut self, now: Instant, kind: AttemptKind) {
-        self.get_limiter(kind).refund_cost(now, RETRY_RATE, RETRIES_PER_SUCCESS * kind.get_cost(false));
+        let (limiter, rate) = self.get_limiter(kind);
+        limiter.refund_cost(now, rate, RETRIES_PER_SUCCESS * kind.get_cost(false));
     }
 
-    fn get_limiter(&mut self, kind: AttemptKind) -> &mut RateLimiter {
-        &mut self.retry_limiters[usize::from(kind == AttemptKind::Absent)]
+    fn get_limiter(&mut self, kind: AttemptKind) -> (&mut RateLimiter, Rate) {
+        match kind {
+            AttemptKind::Absent => (&mut self.retry_limiters[1], ABSENT_RATE),
+            _ => (&mut self.retry_limiters[0], RETRY_RATE),
+        }
     }
 }
 
@@ -236,9 +242,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn absent_peers_get_one_attempt_in_two_seconds_and_a_success_pays_for_more() {
-        let times = list_start_times(AttemptKind::Absent, |index| TIMELY.filter(|_| index >= 52)).await;
-        assert_eq!(times[52].as_secs(), 100);
-        assert!(times[185] - times[52] < Duration::from_secs(20), "{:?}", times[185]);
+        // Every other peer stays down.
+        let find_duration = |index| TIMELY.filter(|_| index >= 58 && index % 2 == 0);
+        let times = list_start_times(AttemptKind::Absent, find_duration).await;
+        assert_eq!(times[58].as_secs(), 100);
+        assert!(times[324] - times[58] < Duration::from_secs(10), "{:?}", times[324]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -24,8 +24,9 @@ use crate::session::handshake::{Purpose, Session};
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// How long a probe's handshake runs before one with the next address starts beside it.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// After a refusal or this many failures in a row, an attempt is [`AttemptKind::Absent`].
-const ABSENCE_FAILURE_COUNT: u32 = 2;
+/// After a refusal or this many failures in a row, an attempt is [`AttemptKind::Absent`]. A partition of a minute causes
+/// fewer, so its peers do not wait behind the dead ones.
+const ABSENCE_FAILURE_COUNT: u32 = 16;
 /// An attempt without demand waits for a random time in this range per disconnected peer: 4 to 14 s when 400
 /// validators start together, so that their recovery precedes it, and almost none after one failure. Both sides of a
 /// pair do so, and the later one stops.
