@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use pelagic_types::delivery::NetworkConditions;
-use pelagic_types::delivery::{Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
+use pelagic_types::delivery::{Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE, REPLY_TIMEOUT};
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
@@ -92,6 +92,8 @@ pub(super) struct Endpoint {
     pub(super) budget: Budget,
     pub(super) loss_detector: LossDetector,
     pub(super) overloaded_until: Instant,
+    /// When the last authentic datagram arrived, from any peer.
+    received_at: Instant,
     pub(super) conditions: NetworkConditions,
     /// The suspended paths of the peers that have no link.
     disconnected_paths: HashMap<PeerId, Path>,
@@ -127,6 +129,7 @@ impl Endpoint {
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
+            received_at: now,
             conditions: NetworkConditions::default(),
         }
     }
@@ -237,6 +240,7 @@ impl Endpoint {
         let mut buffer = [0; MAX_PLAINTEXT_SIZE];
         let messages =
             link.decode_datagram(now, session_id, datagram, &mut buffer, &mut self.loss_detector)?;
+        self.received_at = now;
         if messages.clone().any(|message| Control::decode(message).is_none()) {
             link.path.record_reply();
         }
@@ -288,6 +292,26 @@ impl Endpoint {
         self.answers.has_only_streams(now)
             || (self.conditions.is_stalled || !self.responsiveness.is_silent(&peer))
                 && self.budget.admit_reactions(now, reaction, 1)
+    }
+
+    /// If no datagram arrives at all, starts a fallback with each collector that may lack a signature, and makes the protocol
+    /// repeat it. A retry goes to only some of them, and each needs the signatures of a whole quorum.
+    pub(super) fn recover_signatures(&mut self, now: Instant) {
+        if now < self.received_at + REPLY_TIMEOUT || self.conditions.is_congested {
+            return;
+        }
+        // One peer's lost probe opens no stream.
+        let may_open = self.links.values().filter(|link| link.path.is_awaiting_answer()).count() > 1;
+        let links = self.links.iter().filter(|(_, link)| link.path.may_have_lost_signature(now));
+        for (peer, state) in Vec::from_iter(links.map(|(peer, link)| (*peer, link.get_stream_state()))) {
+            if state != StreamState::Idle
+                || may_open && self.admit_opening(now, peer, Reaction::AgreementStream)
+            {
+                self.links.entry(peer).and_modify(|link| _ = link.path.request_fallback(now));
+                self.send_control(peer, Medium::Stream, Control::Fallback);
+                self.output.inputs.push(TransportEvent::PeerConnected { peer, lane: Lane::Certification });
+            }
+        }
     }
 
     /// Sends `payload` in acknowledged datagrams. A long queue needs the stream's throughput.

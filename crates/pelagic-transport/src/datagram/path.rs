@@ -36,6 +36,8 @@ pub(super) struct Path {
     suspended_until: Option<Instant>,
     /// The first signature since the peer's last message, counting datagrams only.
     signature_sent_at: Option<Instant>,
+    /// The last one, unless a message has followed it.
+    last_signature_at: Option<Instant>,
     fallback_until: Option<Instant>,
     fallback_requested_at: Option<Instant>,
 }
@@ -126,10 +128,16 @@ impl Path {
 
     pub(super) fn record_signature(&mut self, now: Instant) {
         self.signature_sent_at.get_or_insert(now);
+        self.last_signature_at = Some(now);
     }
 
     pub(super) fn record_reply(&mut self) {
-        self.signature_sent_at = None;
+        (self.signature_sent_at, self.last_signature_at) = (None, None);
+    }
+
+    /// Returns whether a recent signature has left only in datagrams, and has had no reply.
+    pub(super) fn may_have_lost_signature(&self, now: Instant) -> bool {
+        !self.is_in_fallback(now) && self.last_signature_at.is_some_and(|time| now < time + FALLBACK_DURATION)
     }
 
     pub(super) fn is_reply_overdue(&self, now: Instant) -> bool {

@@ -240,6 +240,7 @@ impl Endpoint {
         };
         self.compressor.drop_expired(now);
         self.repeat_messages(now);
+        self.recover_signatures(now);
         for peer in self.responsiveness.poll_timeouts(now) {
             self.handle_silence(now, peer, self.links.get(&peer).is_some_and(|link| link.is_suspected));
         }

@@ -500,6 +500,20 @@ fn idle_stream_opens_for_the_first_retry_after_datagrams_have_failed() {
 }
 
 #[test]
+fn signature_is_reported_as_lost_once_and_only_if_no_datagram_arrives() {
+    for (is_blocked, expected) in [(false, (0, (1, 0))), (true, (1, (0, 1)))] {
+        let mut pair = Pair::connect();
+        pair.is_blocked = [is_blocked; 2];
+        pair.send_message(0, SIGNATURE);
+        pair.advance_time(SECOND);
+        let inputs = pair.endpoints[0].output.inputs.iter();
+        let report_count =
+            inputs.filter(|input| matches!(input, TransportEvent::PeerConnected { .. })).count();
+        assert_eq!((report_count, pair.send_message(1, OUTCOME)), expected);
+    }
+}
+
+#[test]
 fn idle_stream_opens_if_probes_stay_unanswered_even_under_congestion() {
     let mut pair = Pair::suspend();
     pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, ..Default::default() });
