@@ -7,7 +7,7 @@
 - **Cause.** It answers heartbeats, so only the streams' timeouts found it.
 - **Fix.** An overdue answer makes every sentry dial a few peers. The routes of one that reaches none, while another does, are replaced. It keeps its session, since a dishonest sentry can claim to
   be fast. The sentry's protocol is unchanged.
-- **Result.** `scripts/check-sentries --measure`: J20RUNS, against 3,762 ms.
+- **Result.** `scripts/check-sentries --measure`: 1,225 and 1,395 ms, against 3,762 ms.
 - **Rejected,** by argument: a sentry's report that nothing arrives. It cannot be told from paused peers, and needs a new protocol.
 - **Tests.** `moves_the_routes_of_a_sentry_that_answers_heartbeats_but_reaches_no_peer`, `unanswered_probe_causes_a_test_of_the_routes`.
 

@@ -94,6 +94,8 @@ pub(super) struct Endpoint {
     pub(super) overloaded_until: Instant,
     /// When the last authentic datagram arrived, from any peer.
     received_at: Instant,
+    /// Whether the sweep has had a tick since then.
+    has_ticked_since_receipt: bool,
     pub(super) conditions: NetworkConditions,
     /// The suspended paths of the peers that have no link.
     disconnected_paths: HashMap<PeerId, Path>,
@@ -130,6 +132,7 @@ impl Endpoint {
             loss_detector: LossDetector::default(),
             overloaded_until: now,
             received_at: now,
+            has_ticked_since_receipt: false,
             conditions: NetworkConditions::default(),
         }
     }
@@ -240,7 +243,7 @@ impl Endpoint {
         let mut buffer = [0; MAX_PLAINTEXT_SIZE];
         let messages =
             link.decode_datagram(now, session_id, datagram, &mut buffer, &mut self.loss_detector)?;
-        self.received_at = now;
+        (self.received_at, self.has_ticked_since_receipt) = (now, false);
         if messages.clone().any(|message| Control::decode(message).is_none()) {
             link.path.record_reply();
         }
@@ -297,7 +300,9 @@ impl Endpoint {
     /// If no datagram arrives at all, starts a fallback with each collector that may lack a signature, and makes the protocol
     /// repeat it. A retry goes to only some of them, and each needs the signatures of a whole quorum.
     pub(super) fn recover_signatures(&mut self, now: Instant) {
-        if now < self.received_at + REPLY_TIMEOUT || self.conditions.is_congested {
+        // The first tick after a pause of this thread may precede the datagrams that have waited for it.
+        let has_ticked = std::mem::replace(&mut self.has_ticked_since_receipt, true);
+        if !has_ticked || now < self.received_at + REPLY_TIMEOUT || self.conditions.is_congested {
             return;
         }
         // One peer's lost probe opens no stream.

@@ -514,6 +514,15 @@ fn signature_is_reported_as_lost_once_and_only_if_no_datagram_arrives() {
 }
 
 #[test]
+fn pause_of_the_sender_loses_no_signature() {
+    let mut pair = Pair::connect();
+    pair.send_message(0, SIGNATURE);
+    pair.now += SECOND;
+    pair.advance_time(SECOND);
+    assert_eq!(pair.send_message(1, OUTCOME), (1, 0));
+}
+
+#[test]
 fn idle_stream_opens_if_probes_stay_unanswered_even_under_congestion() {
     let mut pair = Pair::suspend();
     pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, ..Default::default() });
