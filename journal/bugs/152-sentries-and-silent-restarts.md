@@ -30,8 +30,9 @@
 
 - **Cause.** Lost signatures were reported to the protocol only when an idle stream was opened again. A collector whose stream was open got them at the third retry.
 - **Fix.** After 400 ms without any datagram, each collector that may lack a signature gets a fallback, and is reported.
-- **Result.** 76 members in three regions, exactly `q` running, on four cores of a busy machine. The slowest height took 2.3, 3.6 and 2.6 s before, and J19AFTER after.
+- **Result.** 76 members in three regions, exactly `q` running, on four cores of a busy machine. The slowest height took 2.3, 3.6 and 2.6 s before, and 1.6, 1.9, 1.8 and 1.8 s after, not
+  alternately. With 100 members, which saturate those cores, it took 2.9 s, against 3.9 s with 68e770c7.
 - **Wrong guess.** The handshakes were blamed first. [Keeping the streams to the standing collectors open](152-standby-streams.patch) gave 2.7, 2.5 and 2.2 s. Opening 4 idle streams per tick instead
   of 128 showed no gain beyond the noise.
 - **Not measured** at 400, where the outage still opens every pair's stream.
-- **Test.** `signature_is_reported_as_lost_once_and_only_if_no_datagram_arrives`.
+- **Tests.** `signature_is_reported_as_lost_once_and_only_if_no_datagram_arrives`, `pause_of_the_sender_loses_no_signature`.
