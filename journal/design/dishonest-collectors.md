@@ -82,3 +82,14 @@ An attack that begins before any correct member has a lease lasts some seconds, 
 
 With witnesses only every 250 ms, the first 6 s of *two* had maxima of 1,849, 2,817 and 2,464 ms. Letting that rank announce at every height made them 1,591, 1,115 and 1,113, and is in the product. One of 16 further seeds still took 2,795.
 Halving the deadline gave 1,564, 1,007 and 787, but would suspect more correct collectors, and was not measured on stalling hosts.
+
+*Two* on processes, with three seeds on three shared cores. Cells are the p99 from the tenth second, and the maximum of the whole run.
+
+| build | runs at once | p99 | maximum |
+| --- | --- | --- | --- |
+| 68e770c7 | two | 3,922; 1,419; 4,479 | 5,057; 3,999; 4,625 |
+| Suspects, with witnesses only | two | 767; 1,037; 1,053 | 3,890; 2,778; 3,806 |
+| **The product** | one | 614; 571; 630 | 2,417; 1,489; 1,441 |
+| The product | three | 16,221; 14,616; 14,060 | 16,305; 14,779; 15,074 |
+
+The last row probably lacked processor time, and an overloaded member suspects nobody. It was not traced, and has no control without the attack. Two further runs of 68e770c7 had p99s of 7,883 and 1,024.

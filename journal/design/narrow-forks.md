@@ -23,6 +23,9 @@ without an incumbent draw tickets: a dishonest incumbent can fail that view anyw
 
 The 559 is one height that lost both copies of a receipt, as any height can. A fork just after its collectors have crashed took up to 826 ms instead of 756.
 
+On processes, `regions/forks` with 49 members and no handoff sent 5.8 KiB and used 7.4 core-ms per round and member, against 16.3 to 17.2 and 8.9 to 9.3. That build had other changes too, and the machine was shared.
+Its slowest height, at the crash of a third, took 838 ms, against 734 and 802.
+
 ## Cost under attack
 
 `print_fork_latencies` with 49 members, 110 ms one way, late locks from round 7, and 24 seeds of 24 rounds, each with its forced election. Cells are the rounds above 2 s, and the blocks' p50 / maximum.
