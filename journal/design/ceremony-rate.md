@@ -30,12 +30,24 @@ The simulated figures use the model arithmetic. The machine was shared, which do
 | All-to-all messages take 20 kB of the rate per peer, and registration starts earlier | On the cluster, 35 to 90 messages per second, and the Open 1 s after the lead instead of 5.6. |
 | The plan uses 0.6 of the lead; the catch-up, the deadline's rate and the lag brake are deleted | 84 members, a lead of 60 s, with 0.5 of the lead: 30.2 s instead of 34.5, at an equal p99. |
 | Up to three times the plan while the latency is as before | The same run: 23.5 s, at a p99 of 403 ms instead of 429. It did not engage on noisy hosts. |
-| Only a standing queue takes the needed rate | Stalls: 10 of 10 seeds hand off, in 16 s, instead of 7 of 12, in 20 s. The p99 is unchanged, so that braking had gained nothing. |
+| Only a standing queue takes the needed rate | Stalls: 19 of 20 seeds hand off instead of 13, and the runs last 16.3 s instead of 19.7. The p99 is unchanged, so that braking had gained nothing. |
 | The window holds the dealings of the needed rate, and no queue takes the rate of all dealings in 40 s | They address the single slow members. Only unit tests show them. |
 | Proofs yield to a lag, and to the own acknowledgements and completion; they wait for batches of 600 kB | Likewise. On saturated hosts a handoff had delayed heights by 4.8 s. |
+| The held rate rises by 3% below the needed one | With stalls of up to 160 ms, one of 20 seeds had carried over, after one stall looked like a standing queue. None of 60 does. |
 | The scrub reads slices of 2 MB | Not measured alone. |
 
-**Cost.** On the slow links, the worst height went from 1,341 / 1,961 ms to 1,420 / 1,882, in 100 seeds each.
+**Cost.** On the slow links, the worst height went from 1,341 / 1,961 ms in 100 seeds to 1,437 / 2,013 in 160, none of which failed the test. Before the last row's 3%, one of 155 did, with 2,190.
+
+**On the cluster,** with other changes and on different hosts, one run each of `regions/ordinary-network`:
+
+| build; the worst host's stolen time | p50 / p99, ms | handoff |
+| --- | --- | --- |
+| before; 43 to 62% | 408 / 723 | 77 s |
+| the first four rows; 44 to 60% | 478 / 912 | 90 s |
+| the same; 58% throughout | 495 / 2,899 | carried over, with one member at 2 to 4 dealings per second |
+| with the window, the guaranteed rate and the pause in a lag; 25% | 380 / 558 | 72 s |
+
+In the last, `exact-quorum` kept P6, at 1.7 s instead of 4.9, and still carried over in its lead of 40 s.
 
 ## Failures and wrong guesses
 
@@ -51,6 +63,12 @@ The simulated figures use the model arithmetic. The machine was shared, which do
 - **A window for the needed rate, for completions too.** Every run on the slow links failed, since several completions left at once.
 - **The held rate and the slow start can go.** They stay: the slow links need them, and the starvation came from what lowered the held rate.
 - **Hosts that drop packets** carry over as before. Their worst heights come from the Open's agreement, and do not depend on the rate. Only a signal of loss would tell them from hosts that stall.
+
+## Not traced to the end
+
+- In a genesis of 400 with a third absent, five members on idle hosts endorsed 7 to 21 s after all others. Single completions were requested that late. The suspect is the timeout, which keeps four times the lateness of the last responses
+  after the saturation has ended.
+- `genesis_on_saturated_links_…` fails in about one of twelve seeds, as before. Single acknowledgements arrive after their window has closed, and the dealers then encrypt.
 
 ## Not built
 

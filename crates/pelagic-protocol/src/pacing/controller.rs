@@ -14,6 +14,8 @@ const INCREASE: f64 = 1.25;
 /// The increase between the downloads of ceremonies that have congested the link, and above the held rate. The probes
 /// show a queue only after a second, and an idle link has none at any limit, so the usual one would fill it again.
 const SLOW_INCREASE: f64 = 1.01;
+/// The increase above the held rate while the ceremony would be late. One stall can look like a standing queue.
+const LATE_INCREASE: f64 = 1.03;
 /// The held rate is this fraction of the rate at which a queue formed.
 const HELD_FRACTION: f64 = 0.7;
 /// Below this many bytes per second, the usual increase always applies, so that small items stay quick.
@@ -127,7 +129,8 @@ impl CongestionController {
         {
             self.rate_limit * SLOW_INCREASE
         } else if self.demand == Demand::Ceremony {
-            self.held_rate = self.held_rate.max(self.rate_limit * SLOW_INCREASE);
+            let increase = if self.rate_limit < protected_rate { LATE_INCREASE } else { SLOW_INCREASE };
+            self.held_rate = self.held_rate.max(self.rate_limit * increase);
             (self.rate_limit * INCREASE).min(self.held_rate)
         } else {
             self.rate_limit * INCREASE
