@@ -14,8 +14,9 @@ use pelagic_crypto::sha256::compute_sha256;
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, InstanceId, View};
 use pelagic_protocol::types::message::{
-    AgreementMessage, MemberSignature, Message, Outcome, PeerStatus, Request, Subject,
+    AgreementMessage, Announcement, MemberSignature, Message, Outcome, PeerStatus, Request, Subject,
 };
+use pelagic_protocol::types::report::Step;
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, Value, Vote, build_bitmap};
 use pelagic_protocol::{Block, Bytes, Committee, Genesis, Lane, State};
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
@@ -225,6 +226,13 @@ fn fork_handoff_height(sends_later_certificate: bool) {
             && !(envelope.recipient == 2 && (is_seal(message) || can_have_receipt(message)))
     });
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 1);
+
+    // As a standing collector, the dishonest member gets every vote.
+    let announcement = Announcement { step: Step::Vote, lease_ms: 3000, lead: None };
+    for recipient in [2, 3] {
+        send_dishonest_message(&mut simulation, recipient, Message::Announcement(announcement.clone()));
+    }
+    simulation.advance_time(simulation.parameters.max_latency * 2);
 
     // The handoff height forks. Members 2 and 3 vote for `loser` in view 0, and 0, 1 and 2 finalize `winner` in view 1.
     let parent = simulation.nodes[DISHONEST].read_certificate(EPOCH_LENGTH - 1).unwrap();

@@ -331,6 +331,29 @@ fn returning_member_keeps_the_messages_above_its_window() {
     }
 }
 
+/// The leader has combined a burst, and its crash loses every copy. No timeout or retry expires during the test.
+#[test]
+fn restarted_collector_sends_the_outcomes_in_its_journal() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 1000, ..Parameters::new_fault_free(1) });
+    stop_chain_at(&mut simulation, 3);
+    let leader = usize::from(simulation.nodes[0].get_status().unwrap().collector_index);
+    simulation.set_message_filter(move |envelope| envelope.sender != leader);
+    submit_blocks(&mut simulation, 6);
+    simulation.advance_time(Duration::from_millis(20));
+    simulation.crash_node(leader);
+    let traffic = record_traffic(&mut simulation, |message| {
+        !matches!(get_subject(message), Some(Subject::Certificate { .. }))
+    });
+    simulation.start_node(leader);
+    simulation.advance_time(Duration::from_millis(60));
+    let positions = BTreeSet::from_iter(traffic.take().into_iter().filter_map(|(envelope, message)| {
+        let AgreementMessage::Outcome { outcome, .. } = get_agreement(&message)? else { return None };
+        Some(outcome.get_position())
+            .filter(|position| envelope.sender == leader && *position > Position::Height(Height(3)))
+    }));
+    assert_eq!(positions.len(), 6, "{positions:?}");
+}
+
 /// Submits the 16 blocks up to `last_height`.
 fn submit_burst(simulation: &mut Simulation, last_height: u8) {
     for height in last_height - 15..=last_height {

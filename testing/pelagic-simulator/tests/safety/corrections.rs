@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::types::message::{Announcement, Message, Outcome};
-use pelagic_protocol::types::report::Step;
+use pelagic_protocol::types::message::Outcome;
 use pelagic_protocol::types::statement::Value;
 use pelagic_protocol::{Block, Bytes};
 use pelagic_simulator::Simulation;
 
-use crate::partition::build_hidden_quorum;
+use crate::partition::{announce_vote_lease, build_hidden_quorum};
 use crate::support::{
     DISHONEST, Inbox, TIMEOUT, create_simulation, filter_messages, mark_dishonest, send_dishonest_message,
 };
@@ -30,12 +29,7 @@ fn correct_blocks(mistaken: [BlockFields; 2], reveals: &[(usize, usize)]) {
     let mut simulation = create_simulation(400);
     mark_dishonest(&mut simulation);
     let inbox = isolate_node(&mut simulation, DISHONEST);
-    // As a standing collector, it gets every vote.
-    for recipient in 1..4 {
-        let announcement = Announcement { step: Step::Vote, lease_ms: 3000, lead: None };
-        send_dishonest_message(&mut simulation, recipient, Message::Announcement(announcement));
-    }
-    simulation.advance_time(simulation.parameters.max_latency * 2);
+    announce_vote_lease(&mut simulation);
     let base = simulation.nodes[DISHONEST].read_certificate(2).unwrap().body;
     let create_block = |(height, round, hash, parent): BlockFields| Block {
         height,

@@ -12,7 +12,9 @@ use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::{Block, Bytes, State};
 use pelagic_simulator::Simulation;
 
-use crate::partition::{LAGGING, RESTARTED, answer_messages, build_hidden_quorum, start_in_partition};
+use crate::partition::{
+    LAGGING, RESTARTED, announce_vote_lease, answer_messages, build_hidden_quorum, start_in_partition,
+};
 use crate::support::{
     DISHONEST, TIMEOUT, create_parameters, create_simulation, filter_messages, get_first_position,
     mark_dishonest, replace_member, send_dishonest_message, start_joiner, stop_chain_at, wait_for_progress,
@@ -35,6 +37,7 @@ fn reveal_quorum_of_final_height(corrupts_record: bool) {
         block_hash: Bytes([hash_byte; 32]),
         parent_hash: Bytes(parent.block_hash),
     });
+    announce_vote_lease(&mut simulation);
     for index in 0..4 {
         let blocks = if index < RESTARTED { [winner, loser] } else { [loser, winner] };
         blocks.into_iter().for_each(|block| _ = simulation.submit_block(index, block).unwrap());

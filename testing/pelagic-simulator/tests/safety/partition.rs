@@ -8,7 +8,8 @@ use pelagic_crypto::bls::{HashedMessage, sign_message};
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_protocol::types::identifiers::{Height, InstanceId, View};
-use pelagic_protocol::types::message::{AgreementMessage, MemberSignature, Message, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Announcement, MemberSignature, Message, Subject};
+use pelagic_protocol::types::report::Step;
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, Value, Vote, build_bitmap};
 use pelagic_protocol::{Block, Bytes};
 use pelagic_simulator::Simulation;
@@ -77,6 +78,15 @@ pub fn start_in_partition(simulation: &mut Simulation) -> Inbox {
     simulation.start_node(RESTARTED);
     answer_messages(simulation, &inbox);
     inbox
+}
+
+/// Makes [`DISHONEST`] a standing collector. Without that, the leader's vote would reach no other member.
+pub fn announce_vote_lease(simulation: &mut Simulation) {
+    for recipient in 1..4 {
+        let announcement = Announcement { step: Step::Vote, lease_ms: 3000, lead: None };
+        send_dishonest_message(simulation, recipient, Message::Announcement(announcement));
+    }
+    simulation.advance_time(simulation.parameters.max_latency * 2);
 }
 
 /// Returns the vote quorum for `block` in view 0, from two votes in `inbox` and that of [`DISHONEST`].

@@ -236,6 +236,13 @@ impl PositionState {
 
         let state = replica.get_signer().get_state(&instance.id);
         let first = certificate.or_else(|| state.get_current_quorum().cloned().map(VerifiedOutcome::Quorum));
+        if let Some(first) = &first
+            && matches!(position, Position::Height(_))
+            && collector.find_newest_outcome_step(position).is_none()
+        {
+            // It comes from the journal. If this validator had combined it, the crash may have lost its copies (C3).
+            collector.broadcast_outcome(context, first.to_outcome(), None);
+        }
         let step = match (&first, position) {
             (Some(VerifiedOutcome::Certificate(_)), _) => Step::Store,
             (Some(_), Position::Height(_)) => Step::Sign,
