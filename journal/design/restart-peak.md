@@ -35,6 +35,8 @@ With 400 on 24 hosts, the first height of `power-loss` took 2.7 and 2.9 s instea
 With 33 of 100 dead, in two runs each, a validator's `listener` and `background` threads took 0.9 and 1.0 ms/s instead of 2.1 and 2.2. It woke 57 and 62 times per second instead of 82 and 92, also
 because its protocol thread has a new timer. The sampled validator dialed 1.3 times per second instead of 4.5. The kernel counts more, probably the testbed's dials of the dead chain APIs.
 
+With 33 of 100 paused, those two threads took 0.7 ms/s instead of 1.9, in one run each.
+
 A first version counted a peer as absent after two timeouts. By argument, the peers of a brief partition would then have waited minutes behind a dead third.
 
 **Cost.** A validator that accepts no connection finds a restarted peer among 133 dead ones in up to 266 s instead of 33 s, or in a stall 33 s instead of 8 s. Beside a silent third, a pair whose datagrams
