@@ -3,6 +3,7 @@
 
 After its genesis, a devnet is confined to cores that its usual load fills to about 60%. Groups of members then pause at
 random for a quarter of the time. The check passes if the last heights, well after the pauses, take at most 2 s.
+A smaller case is `--validators 80 --cores 1` with PELAGIC_MAX_INSTRUCTION_SET=avx2, confined to that core from the start.
 """
 
 import argparse
