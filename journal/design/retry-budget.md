@@ -43,6 +43,18 @@ figures of one row compare. With 4 to 12 seeds, a mean drain varies by about 20%
 | Offers of short runs, and of outcomes that came with a signature | `j22`: seeds above 2 s | 5 of 120 | 2 of 160 |
 | A collector's waits ignore a slow signer | `sloss`: mean latency, s | 1.11 | 1.03 |
 
+On processes, with `slow-host`'s scripts (100 validators on four cores of a shared machine), the baseline 68e770c7 against the second commit or its draft:
+
+| scenario | before | after |
+| --- | --- | --- |
+| wiped disks: p99, s | 44.8, and 43.9 with this work switched off; most heights missing | 4.8, 2.1, 4.7 |
+| the same: time to the new shares, s | none | 17, 16, 17 |
+| a handoff: p99, s | 4.9 with only the first commit | 2.7, 2.8 |
+| `targeted-pauses` of 49: p99 / maximum, ms | 271, 730, 723 / 1,230 | 741, 1,044, 730 / 1,223, and once 2,446 on two busy cores, untraced |
+| `collector-kills` of 49: the same | 193 / 278 | 183 / 190 |
+
+The four scripts of bugs 149 and 150 pass, and 159 of the `overload` attack's seeds 0 to 159. Seed 31, with processors at 75%, has 5% late heights.
+
 ## What failed
 
 | attempt | result |

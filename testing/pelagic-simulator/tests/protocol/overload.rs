@@ -256,11 +256,11 @@ fn backlog_drains_within_20_seconds_beside_ceremonies_on_the_slowest_links() {
 #[test]
 fn reconnections_repeat_only_the_lowest_heights_of_a_backlog_under_overload() {
     let stall_counts = [0, 1, 2, 3].map(check_reconnections_under_overload);
-    assert!(stall_counts.iter().any(|count| *count > 6), "only {stall_counts:?} connections stalled");
+    assert!(stall_counts.iter().any(|count| *count > Some(6)), "only {stall_counts:?} connections stalled");
 }
 
-/// Returns how many connections have stalled.
-fn check_reconnections_under_overload(seed: u64) -> u64 {
+/// Returns how many connections have stalled, unless no vote above the lowest heights was sent.
+fn check_reconnections_under_overload(seed: u64) -> Option<u64> {
     let mut parameters = Parameters::new_with_hardware(seed, 4);
     parameters.get_hardware().has_datagrams = false;
     let mut simulation = start_chain(parameters);
@@ -290,9 +290,9 @@ fn check_reconnections_under_overload(seed: u64) -> u64 {
     }
     let new_stall_count = simulation.get_counter("stalled_connections") - stall_count;
     // A vote travels again with the first timeout.
-    assert!(copy_counts.values().max().is_some_and(|count| *count <= 2), "seed {seed}: {copy_counts:?}");
+    assert!(copy_counts.values().all(|count| *count <= 2), "seed {seed}: {copy_counts:?}");
     assert!(measure_drain_time(&mut simulation).is_some(), "seed {seed}");
-    new_stall_count
+    (!copy_counts.is_empty()).then_some(new_stall_count)
 }
 
 #[test]

@@ -71,14 +71,15 @@ fn late_height_takes_no_more_packets_than_a_timely_one() {
         let (mut simulation, index) = start_exact_quorum(seed);
         let usual_count =
             measure_packets(&mut simulation, |simulation| simulation.advance_time(Duration::from_secs(10)));
-        let repeat_stalls = |simulation: &mut Simulation| {
-            for _ in 0..10 {
+        let repeat_stalls = |simulation: &mut Simulation, stall_count| {
+            for _ in 0..stall_count {
                 simulation.stall_node(index, Duration::from_secs(3));
                 simulation.advance_time(Duration::from_millis(3020));
             }
         };
-        repeat_stalls(&mut simulation);
-        let late_count = measure_packets(&mut simulation, repeat_stalls);
+        // The first stalls use up the budget. The heights that are open at either end must be a small part of the others.
+        repeat_stalls(&mut simulation, 10);
+        let late_count = measure_packets(&mut simulation, |simulation| repeat_stalls(simulation, 30));
         let backlog = measure_backlog(&simulation);
         println!(
             "seed {seed}: {late_count:.0} packets instead of {usual_count:.0}, with a backlog of {backlog}"
