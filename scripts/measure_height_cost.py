@@ -76,7 +76,9 @@ def read_message_counts(url: str) -> collections.Counter:
 def take_snapshot(process_ids: list[int], url: str) -> Snapshot:
     line = next(line for line in Path("/proc/net/dev").read_text().splitlines() if line.split()[0] == "lo:")
     counters = {process_id: read_counters(process_id) for process_id in process_ids}
-    return Snapshot(time.monotonic(), read_final_height(url), int(line.split()[2]), read_message_counts(url), counters)
+    return Snapshot(
+        time.monotonic(), read_final_height(url), int(line.split()[2]), read_message_counts(url), counters
+    )
 
 
 def print_phase(name: str, start: Snapshot, end: Snapshot, height_count: int) -> None:
@@ -90,12 +92,17 @@ def print_phase(name: str, start: Snapshot, end: Snapshot, height_count: int) ->
         f"{(end.packet_count - start.packet_count) / divisor:.1f} packets, {total['switches'] / divisor:.1f} switches,",
         f"{total['writes'] / divisor:.1f} writes;",
         ", ".join(f"{name} {ms:.2f}" for name, ms in threads.items() if ms >= 0.01) + ";",
-        ", ".join(f"{name} {count / height_count:.1f}" for name, count in (end.message_counts - start.message_counts).items()),
+        ", ".join(
+            f"{name} {count / height_count:.1f}"
+            for name, count in (end.message_counts - start.message_counts).items()
+        ),
         flush=True,
     )
 
 
-def start_profiler(options: argparse.Namespace, phase: str, process_ids: list[int]) -> subprocess.Popen | None:
+def start_profiler(
+    options: argparse.Namespace, phase: str, process_ids: list[int]
+) -> subprocess.Popen | None:
     if options.profile != phase:
         return None
     command = ["perf", "record", "-q", "-g", "-F", "4999", "--per-thread", "-m", "32", "-o", f"{phase}.perf"]
@@ -147,8 +154,10 @@ def measure_phases(options: argparse.Namespace, directory: Path, process_ids: li
         profiler = start_profiler(options, "drain", running_ids)
         stalled = take_snapshot(running_ids, url)
         os.kill(running_ids[repetition], signal.SIGCONT)
-        round_count = lambda: (time.monotonic() - timely.time_s) * 1000 / options.round_interval_ms  # noqa: E731
-        while read_final_height(url) < timely.final_height + round_count() - 2:
+        while (
+            read_final_height(url)
+            < timely.final_height + (time.monotonic() - timely.time_s) * 1000 / options.round_interval_ms - 2
+        ):
             if time.monotonic() > stalled.time_s + DRAIN_TIMEOUT_S:
                 print(f"the backlog has not ended within {DRAIN_TIMEOUT_S} s")
                 break
@@ -156,13 +165,20 @@ def measure_phases(options: argparse.Namespace, directory: Path, process_ids: li
         time.sleep(POLL_INTERVAL_S)
         drained = take_snapshot(running_ids, url)
         stop_profiler(profiler)
-        print_phase("stall", timely, stalled, round((stalled.time_s - timely.time_s) * 1000 / options.round_interval_ms))
+        print_phase(
+            "stall",
+            timely,
+            stalled,
+            round((stalled.time_s - timely.time_s) * 1000 / options.round_interval_ms),
+        )
         print_phase("drain", stalled, drained, max(drained.final_height - stalled.final_height, 1))
         time.sleep(3)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--pelagic", default="target/release/pelagic")
     parser.add_argument("--validators", type=int, default=100)
     parser.add_argument("--round-interval-ms", type=int, default=500)
@@ -171,13 +187,29 @@ def main() -> int:
     parser.add_argument("--stalls", type=int, default=1, help="the number of stalls")
     parser.add_argument("--steal-percent", type=int, default=0, help="how much of the only core is taken")
     parser.add_argument("--all-present", action="store_true", help="pause nobody, and omit the stalls")
-    parser.add_argument("--profile", choices=["timely", "stall", "drain"], help="run perf in this phase, into PHASE.perf")
+    parser.add_argument(
+        "--profile", choices=["timely", "stall", "drain"], help="run perf in this phase, into PHASE.perf"
+    )
     parser.add_argument("--parent-directory", default=".", help="where the devnet stores its data")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.parent_directory) as parent:
         directory = Path(parent, "devnet")
-        command = [options.pelagic, "devnet", "--directory", directory, "--validators", str(options.validators)]
-        command += ["--round-interval-ms", str(options.round_interval_ms), "--churn", "0", "--epoch-length", "432000"]
+        command = [
+            options.pelagic,
+            "devnet",
+            "--directory",
+            directory,
+            "--validators",
+            str(options.validators),
+        ]
+        command += [
+            "--round-interval-ms",
+            str(options.round_interval_ms),
+            "--churn",
+            "0",
+            "--epoch-length",
+            "432000",
+        ]
         command += ["--phase-window-ms", "4000"]
         devnet = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         process_ids = []

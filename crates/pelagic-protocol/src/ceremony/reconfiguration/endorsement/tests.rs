@@ -376,8 +376,8 @@ fn measure_quorum_broadcast(index: u16, better_count: usize) -> (u64, usize) {
     let mut endorser = Endorser::new(position, committee.clone());
     let mut context = fixture.create_context(endorser.ranking[usize::from(index)]);
     let kind = DraftKind::Open(fixture.create_genesis_header());
-    for better in endorser.ranking[..better_count].to_vec() {
-        endorser.handle_candidate(&context, better, kind, Hash::ZERO);
+    for rank in 0..better_count {
+        endorser.handle_candidate(&context, endorser.ranking[rank], kind, Hash::ZERO);
     }
     let mut proposer = CandidateProposer::new(position, kind, Rank::from_ranking(&context, index));
     endorser.record_readiness(Duration::ZERO);
