@@ -41,13 +41,13 @@ class Snapshot:
     final_height: int
     packet_count: int
     # Those of the last member, by name.
-    message_counts: collections.Counter
+    message_counts: collections.Counter[str]
     # By process id: the processor time in ms by thread name, and the counts of wake-ups and of write system calls.
-    counters: dict[int, collections.Counter]
+    counters: dict[int, collections.Counter[str]]
 
 
-def read_counters(process_id: int) -> collections.Counter:
-    counters = collections.Counter()
+def read_counters(process_id: int) -> collections.Counter[str]:
+    counters: collections.Counter[str] = collections.Counter()
     for task in Path(f"/proc/{process_id}/task").iterdir():
         try:
             name = "protocol" if task.name == str(process_id) else (task / "comm").read_text().strip()
@@ -62,10 +62,10 @@ def read_counters(process_id: int) -> collections.Counter:
 
 def read_final_height(url: str) -> int:
     with OPENER.open(f"{url}/v1/certificates/latest") as response:
-        return json.load(response)["height"]
+        return int(json.load(response)["height"])
 
 
-def read_message_counts(url: str) -> collections.Counter:
+def read_message_counts(url: str) -> collections.Counter[str]:
     with OPENER.open(f"{url}/metrics") as response:
         text = response.read().decode()
     counts = re.findall(r'peer_sent_messages_total{medium="(\w+)",kind="(\w+)"} (\d+)', text)
@@ -102,7 +102,7 @@ def print_phase(name: str, start: Snapshot, end: Snapshot, height_count: int) ->
 
 def start_profiler(
     options: argparse.Namespace, phase: str, process_ids: list[int]
-) -> subprocess.Popen | None:
+) -> subprocess.Popen[bytes] | None:
     if options.profile != phase:
         return None
     command = ["perf", "record", "-q", "-g", "-F", "4999", "--per-thread", "-m", "32", "-o", f"{phase}.perf"]
@@ -111,7 +111,7 @@ def start_profiler(
     return profiler
 
 
-def stop_profiler(profiler: subprocess.Popen | None) -> None:
+def stop_profiler(profiler: subprocess.Popen[bytes] | None) -> None:
     if profiler:
         profiler.send_signal(signal.SIGINT)
         profiler.wait()
