@@ -59,5 +59,6 @@ Each replacement with a mutation in the last column failed under it, on every se
 
 ## Seeds
 
-Mixed seed 1461 and overload seed 32 pass on 68e770c7, so their failures were not traced. Mixed seeds 2,000 to 4,999 pass on 821ba703. About 0.4% of the overload seeds
+Mixed seed 1461 and overload seed 32 pass on 68e770c7, so their failures were not traced. Mixed seeds 2,000 to 4,999 pass on 821ba703. On c821bae9, four of seeds 0 to 1,999 fail P6: 564, 1089, 1394
+and 1904, each with a collector that falsely says that it lacks signatures. About 0.4% of the overload seeds
 [fail](../design/overload-seeds-at-75-percent.md), and `check-mutations` has 117 of them, so a change of all schedules breaks it about once in three times.
