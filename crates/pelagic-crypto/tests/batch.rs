@@ -95,6 +95,40 @@ fn multi_scalar_multiplication_handles_exceptional_points_in_any_pass() {
 }
 
 #[test]
+fn large_multi_scalar_multiplication_matches_blst() {
+    let mut rng = RandomGenerator::from_seed([25; 32]);
+    let points = generate_points(16385, &mut rng);
+    let mut scalars = generate_scalars(points.len(), &mut rng);
+    // Repeated scalars fill several chains of one bucket.
+    scalars[..300].fill(-Scalar::from_u128(u128::MAX));
+    scalars[300..600].fill(Scalar::ZERO);
+    for count in [2559, 2560, 16384, 16385] {
+        let (points, scalars) = (&points[..count], &scalars[..count]);
+        let expected = sum_products_with_blst(points, scalars);
+        run_with_each_backend(|| assert_eq!(sum_products_vartime(points, scalars).to_affine(), expected));
+    }
+}
+
+#[test]
+fn large_multi_scalar_multiplication_handles_exceptional_points() {
+    let mut rng = RandomGenerator::from_seed([26; 32]);
+    let (mut points, mut scalars) = (generate_points(2600, &mut rng), generate_scalars(2600, &mut rng));
+    let (first, remainder) = (points[0], sum_products_with_blst(&points[2..], &scalars[2..]));
+    let curve_point = generate_curve_point(&mut rng);
+    for point in [first, -first, G1Affine::IDENTITY, ORDER_THREE_POINT, curve_point] {
+        for scalar in [Scalar::ONE, Scalar::from_u128(1 << 126), scalars[2]] {
+            points[1] = point;
+            scalars[..2].fill(scalar);
+            let projection = project_to_subgroup(&[add_points(&first, &point)])[0];
+            let expected = (projection.multiply_public_vartime(&scalar) + remainder).clear_cofactor();
+            run_with_each_backend(|| {
+                assert_eq!(sum_products_vartime(&points, &scalars).clear_cofactor(), expected)
+            });
+        }
+    }
+}
+
+#[test]
 fn multi_scalar_multiplication_handles_extreme_scalars() {
     let points = generate_points(40, &mut RandomGenerator::from_seed([2; 32]));
     let eigenvalue = Scalar::from_u64(0xd201_0000_0001_0000).square();

@@ -4,6 +4,7 @@
 //! scalars use the curve endomorphism, so for inputs outside G1 they are correct only up to a point whose
 //! order divides the cofactor. [`project_to_subgroup`] and [`compare_projections`] remove that difference.
 
+mod chains;
 mod concurrent;
 mod decoding;
 mod evaluation;
@@ -17,6 +18,7 @@ mod summation;
 use alloc::vec;
 use alloc::vec::Vec;
 
+use chains::{MIN_CHAINED_POINTS, sum_products_in_chains};
 pub(crate) use concurrent::sum_products_concurrently;
 pub use concurrent::{JoinFunction, PartialSumTask, set_join_function};
 pub(crate) use decoding::{check_g2_membership, decompress_g2_points_unchecked};
@@ -59,7 +61,10 @@ pub fn normalize_points(points: &[G1Projective]) -> Vec<G1Affine> {
 /// # Panics
 /// If `points` and `scalars` differ in length.
 pub fn sum_products_vartime(points: &[G1Affine], scalars: &[Scalar]) -> G1Projective {
-    sum_products(points, scalars)
+    match points.len() {
+        ..MIN_CHAINED_POINTS => sum_products(points, scalars),
+        _ => sum_products_in_chains(points, scalars),
+    }
 }
 
 /// Returns, for each column, the sum of `scalars[row] * rows[row][column]`.

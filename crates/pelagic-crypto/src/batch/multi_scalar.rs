@@ -194,7 +194,9 @@ fn compute_bit_sums<F: GroupField, L: Lanes<Element = F>>(
 
 /// Returns the sum of `2^position * bit_sums[position]`. Each lane handles one segment of the positions.
 #[inline(always)]
-fn join_bit_sums<F: GroupField, L: Lanes<Element = F>>(bit_sums: &[Projective<L::Packed>]) -> Projective<F> {
+pub(super) fn join_bit_sums<F: GroupField, L: Lanes<Element = F>>(
+    bit_sums: &[Projective<L::Packed>],
+) -> Projective<F> {
     let shift = bit_sums.len().div_ceil(L::WIDTH);
     let mut segments = Projective::<L>::IDENTITY;
     let identity = pack_projective(&segments)[0];
@@ -213,7 +215,7 @@ fn expand_input<L: Lanes>(point: &Affine<L>, cube_root: &L) -> [Affine<L>; SLOTS
 
 /// Negates `y` in the lanes whose operand is negated.
 #[inline(always)]
-fn apply_signs<L: Lanes>(y: &L, operands: [Operand; MAX_WIDTH]) -> L {
+pub(super) fn apply_signs<L: Lanes>(y: &L, operands: [Operand; MAX_WIDTH]) -> L {
     let bits = compute_mask_bits(&operands[..L::WIDTH], |operand| operand.is_negated());
     match bits {
         0 => *y,
@@ -265,7 +267,7 @@ fn run_affine_rounds<F: GroupField, L: Lanes<Element = F>>(
 
 /// Fills the input slots. Returns `None` if any of `points` is the identity.
 #[inline(always)]
-fn load_inputs<F: GroupField, L: Lanes<Element = F>>(
+pub(super) fn load_inputs<F: GroupField, L: Lanes<Element = F>>(
     slots: &mut [Affine<L::Packed>],
     points: &[Affine<F>],
 ) -> Option<()> {
@@ -299,7 +301,7 @@ fn add_affine_pairs<L: Lanes>(
             prefixes.reserve(additions.len().div_ceil(L::WIDTH));
             let mut product = L::ONE;
             for (index, chunk) in additions.chunks(L::WIDTH).enumerate() {
-                for addition in get_vector::<L>(additions, index + PREFETCH_DISTANCE) {
+                for addition in get_vector::<L, _>(additions, index + PREFETCH_DISTANCE) {
                     prefetch_value(&slots[addition.left.get_slot()].x);
                     prefetch_value(&slots[addition.right.get_slot()].x);
                 }
@@ -315,7 +317,7 @@ fn add_affine_pairs<L: Lanes>(
             let mut inverse = product.invert();
             for (index, (chunk, prefix)) in additions.chunks(L::WIDTH).zip(prefixes.iter()).enumerate().rev()
             {
-                for addition in get_vector::<L>(additions, index.saturating_sub(PREFETCH_DISTANCE)) {
+                for addition in get_vector::<L, _>(additions, index.saturating_sub(PREFETCH_DISTANCE)) {
                     prefetch_value(&slots[addition.left.get_slot()]);
                     prefetch_value(&slots[addition.right.get_slot()]);
                     prefetch_value(&slots[addition.output as usize]);
@@ -350,10 +352,10 @@ fn add_affine_pairs<L: Lanes>(
     )
 }
 
-/// Returns the additions of full vector `index`, or none.
+/// Returns the items of full vector `index`, or none.
 #[inline(always)]
-fn get_vector<L: Lanes>(additions: &[Addition], index: usize) -> &[Addition] {
-    additions.get(index * L::WIDTH..(index + 1) * L::WIDTH).unwrap_or(&[])
+pub(super) fn get_vector<L: Lanes, T>(items: &[T], index: usize) -> &[T] {
+    items.get(index * L::WIDTH..(index + 1) * L::WIDTH).unwrap_or(&[])
 }
 
 /// Returns the sum of two points, given the `slope` of the line through them.

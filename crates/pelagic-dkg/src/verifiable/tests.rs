@@ -1,10 +1,12 @@
 //! The scheme alone, with statements and chunks that no ceremony produces.
 
+use std::array::from_fn;
+
 use pelagic_crypto::batch::{decompress_points_unchecked, multiply_generator_secrets};
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::scalar::{Scalar, SecretScalar};
 use pelagic_crypto::schnorr::AuthenticationKey;
 use serde::Deserialize;
 
@@ -134,6 +136,29 @@ fn the_first_and_last_member_decrypt_and_the_proof_binds_its_statement() {
                 Err(EncryptionError::InvalidProof)
             );
         }
+    }
+}
+
+#[test]
+fn rejects_exactly_the_wrong_sub_share_at_each_index_of_large_batches() {
+    let rng = &mut RandomGenerator::from_seed([6; 32]);
+    let (statement, _) = create_statement((0..40).collect(), rng);
+    let dealings = [(); 8].map(|()| {
+        let polynomial = SecretPolynomial::generate(SecretScalar::generate(rng), 81, rng);
+        let mut sub_shares = Vec::from_iter((0..40).map(|receiver| polynomial.evaluate_share(receiver)));
+        let valid_encoding = encrypt_sub_shares(&statement, &sub_shares, rng);
+        sub_shares[rng.generate_u64() as usize % 40] += &Scalar::ONE;
+        let encodings = [valid_encoding, encrypt_sub_shares(&statement, &sub_shares, rng)];
+        (multiply_generator_secrets(polynomial.get_coefficients()), encodings)
+    });
+    // The last `invalid_index` leaves all valid.
+    for invalid_index in 0..=dealings.len() {
+        let claims = dealings.iter().enumerate().map(|(index, (commitments, encodings))| {
+            Ok((statement.clone(), &commitments[..], &encodings[usize::from(index == invalid_index)][..]))
+        });
+        let expected: [_; 8] =
+            from_fn(|index| if index == invalid_index { Err(EncryptionError::InvalidProof) } else { Ok(()) });
+        assert_eq!(verify_encryptions(claims, rng), expected, "invalid_index {invalid_index}");
     }
 }
 
