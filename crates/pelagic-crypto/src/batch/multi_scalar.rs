@@ -100,14 +100,19 @@ pub(super) fn build_schedule(scalars: &[Scalar], shares_pairs: bool) -> Schedule
 pub(super) fn split_scalars(scalars: &[Scalar]) -> Vec<(u128, bool)> {
     let mut halves = Vec::with_capacity(SLOTS_PER_POINT * scalars.len());
     for scalar in scalars {
-        let limbs = scalar.to_canonical_limbs();
-        let negated_limbs = subtract_limbs(&GROUP_ORDER, &limbs).0;
-        let is_negative = negated_limbs[3] < limbs[3];
-        halves.extend(
-            split_scalar(if is_negative { &negated_limbs } else { &limbs }).map(|half| (half, is_negative)),
-        );
+        let (magnitudes, is_negative) = split_signed_scalar(scalar);
+        halves.extend(magnitudes.map(|magnitude| (magnitude, is_negative)));
     }
     halves
+}
+
+/// Returns the halves of `scalar` or of its negation, whichever is shorter, and whether it is the negation.
+#[inline]
+pub(super) fn split_signed_scalar(scalar: &Scalar) -> ([u128; 2], bool) {
+    let limbs = scalar.to_canonical_limbs();
+    let negated_limbs = subtract_limbs(&GROUP_ORDER, &limbs).0;
+    let is_negative = negated_limbs[3] < limbs[3];
+    (split_scalar(if is_negative { &negated_limbs } else { &limbs }), is_negative)
 }
 
 /// Returns, for each of `columns`, the sum of its points times the scalars of `schedule`.
@@ -267,7 +272,7 @@ fn run_affine_rounds<F: GroupField, L: Lanes<Element = F>>(
 
 /// Fills the input slots. Returns `None` if any of `points` is the identity.
 #[inline(always)]
-pub(super) fn load_inputs<F: GroupField, L: Lanes<Element = F>>(
+fn load_inputs<F: GroupField, L: Lanes<Element = F>>(
     slots: &mut [Affine<L::Packed>],
     points: &[Affine<F>],
 ) -> Option<()> {

@@ -13,7 +13,7 @@ use core::hint::select_unpredictable;
 use core::mem::replace;
 
 /// The bit length of the scalars that a schedule accepts.
-const SCALAR_BITS: usize = u128::BITS as usize;
+pub(super) const SCALAR_BITS: usize = u128::BITS as usize;
 /// The widest window, in bits.
 const MAX_WINDOW_WIDTH: usize = 12;
 /// A pass ends with the window that reaches this many digits. Shorter passes need more inversions.
@@ -61,13 +61,13 @@ impl Schedule {
     /// A scalar is a magnitude and whether it is negative. `shares_pairs` spends about five executions' time on
     /// saving 7% of each, or much more if magnitudes repeat.
     pub fn new(scalars: &[(u128, bool)], shares_pairs: bool) -> Self {
-        Self::from_windows(scalars, &choose_windows(scalars, shares_pairs, MAX_WINDOW_WIDTH), shares_pairs)
+        Self::from_windows(scalars, &choose_windows(scalars, shares_pairs), shares_pairs)
     }
 
     /// Like [`Self::new`], in passes over a few windows each, which need fewer slots. The `bit_sums` of the
     /// passes are consecutive.
     pub fn iterate_passes(scalars: &[(u128, bool)]) -> impl Iterator<Item = Self> {
-        let boundaries = choose_windows(scalars, false, MAX_WINDOW_WIDTH);
+        let boundaries = choose_windows(scalars, false);
         let window_count = boundaries.len() - 1;
         let step = MAX_PASS_DIGIT_COUNT.div_ceil(scalars.len().max(1));
         (0..window_count).step_by(step).map(move |first| {
@@ -233,19 +233,19 @@ impl Schedule {
     }
 }
 
-/// Returns the boundaries of the windows of at most `max_width` bits that cover `scalars`.
-pub(super) fn choose_windows(scalars: &[(u128, bool)], shares_pairs: bool, max_width: usize) -> Vec<usize> {
+/// Returns the boundaries of the windows that cover `scalars`.
+fn choose_windows(scalars: &[(u128, bool)], shares_pairs: bool) -> Vec<usize> {
     let bit_count =
         SCALAR_BITS - scalars.iter().fold(0, |union, scalar| union | scalar.0).leading_zeros() as usize;
     let term_count = scalars.iter().filter(|scalar| scalar.0 > 1).count();
     // Narrower windows have more shared pairs, which roughly halve the marginal cost of a term.
     let effective_count = if shares_pairs { term_count / 2 } else { term_count };
     // One more bit absorbs the carry of the signed recoding.
-    choose_window_boundaries(effective_count, bit_count + 1, max_width)
+    choose_window_boundaries(effective_count, bit_count + 1, MAX_WINDOW_WIDTH)
 }
 
-/// Splits `bit_count` bits into the nearly equal windows that need the fewest additions.
-fn choose_window_boundaries(point_count: usize, bit_count: usize, max_width: usize) -> Vec<usize> {
+/// Splits `bit_count` bits into the nearly equal windows of at most `max_width` bits that need the fewest additions.
+pub(super) fn choose_window_boundaries(point_count: usize, bit_count: usize, max_width: usize) -> Vec<usize> {
     let count_additions = |window_count: usize| {
         let (width, wider_count) = (bit_count / window_count, bit_count % window_count);
         window_count * point_count + ((window_count + wider_count) << (width - 1)) * 9 / 8
