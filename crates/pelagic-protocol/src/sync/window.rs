@@ -4,6 +4,7 @@
 //! packets and a starved background thread also add no delay to the probes. The responses show both: they become late.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use pelagic_types::bytes::Hash;
@@ -44,6 +45,10 @@ pub(super) struct DownloadWindow {
     /// The bytes of the timely responses since it last grew.
     timely_size: usize,
     has_shrunk: bool,
+    /// From the first answered request to the last response.
+    response_period: Option<Range<Duration>>,
+    /// The bytes of all responses.
+    received_size: usize,
 }
 
 fn estimate_size(context: &Context, request: Request) -> usize {
@@ -106,6 +111,9 @@ impl DownloadWindow {
     ) {
         self.delays.push_front(duration.saturating_sub(idle_duration));
         self.delays.truncate(SAMPLE_COUNT);
+        let asked_at = context.now - duration;
+        let start = self.response_period.as_ref().map_or(asked_at, |period| period.start.min(asked_at));
+        (self.response_period, self.received_size) = (Some(start..context.now), self.received_size + size);
         let window_size = self.get_size(context);
         if duration <= context.config.max_round_trip / 2 && self.grows_at.is_some() && !self.has_shrunk {
             self.size = Some(window_size + size);
@@ -118,8 +126,17 @@ impl DownloadWindow {
         }
     }
 
+    /// Returns the queueing delay of a response while `outstanding_size` bytes are missing (B5). The last responses come from
+    /// the slowest sources, so their delay counts only up to the time that those bytes take at the average rate.
+    pub fn estimate_queueing_delay(&self, outstanding_size: usize) -> Duration {
+        let Some(period) = &self.response_period else { return Duration::ZERO };
+        let drain_duration =
+            (period.end - period.start).mul_f64(outstanding_size as f64 / self.received_size as f64);
+        self.estimate_delay().min(drain_duration)
+    }
+
     /// Returns a delay that most of the last responses had, which is zero unless the link is saturated.
-    pub fn estimate_delay(&self) -> Duration {
+    fn estimate_delay(&self) -> Duration {
         let mut delays = Vec::from_iter(self.delays.iter().copied());
         delays.resize(SAMPLE_COUNT, Duration::ZERO);
         delays.sort_unstable();

@@ -19,6 +19,7 @@ pub(super) fn describe_progress(
         log: log.get_head().log,
         running_ceremony: open.map(|open| open.header.kind),
         is_refresh_light: ceremonies.is_refresh_light(),
+        is_registering_for_scheduled_refresh: ceremonies.is_registering_for_scheduled_refresh(),
         is_backfilling: lacks_bundles || ledger.get_highest_missing().is_some(),
         missing_height_count: ledger.count_missing(),
         missing_recent_count: ledger.count_missing_recent(),

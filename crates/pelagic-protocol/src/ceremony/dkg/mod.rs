@@ -220,6 +220,11 @@ impl Ceremonies {
             || self.participation.get_running_session().is_some_and(|session| session.is_aggregated_refresh())
     }
 
+    /// Returns whether the members register for a refresh that the schedule calls for, after a CarryOver.
+    pub fn is_registering_for_scheduled_refresh(&self) -> bool {
+        self.is_registering_for_refresh && !self.registry.needs_key_holders
+    }
+
     /// Records whether readiness still awaits a decision at the head of the log (K6).
     pub fn record_head_state(&mut self, is_settled: bool) {
         self.is_head_unsettled = !is_settled;
