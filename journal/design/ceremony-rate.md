@@ -66,11 +66,12 @@ In the last, `exact-quorum` kept P6, at 1.7 s instead of 4.9, and still carried 
 
 ## Not traced to the end
 
-- In a genesis of 400 with a third absent, five members on idle hosts endorsed 7 to 21 s after all others. Single completions were requested that late. The suspect is the timeout, which keeps four times the lateness of the last responses
-  after the saturation has ended.
 - `genesis_on_saturated_links_…` fails in about one of twelve seeds, as before. Single acknowledgements arrive after their window has closed, and the dealers then encrypt.
 
 ## Not built
 
+- **Fewer downloads beside the announcements.** In the last run, the worst height (1,067 ms) came 4 s after the Open. The slow start had just reached the plan of 20 dealings per second, nearly each on a new stream, while each
+  member sent 44 announcements and acknowledgements per second. A host opened 300 streams per second, against 50 ten seconds later. The two hosts with 40% stolen had 9 and 10% idle, and the slow hops led to and from one of them.
+  The announcements and the downloads each use the whole rate. Halving the downloads for those 10 s would delay the handoff by about 5 s, and handoffs of exactly `q` are already late.
 - The margin's further holders could keep a part without verifying its proofs. By calculation, the busiest member would verify five parts of eight instead of six. It changes a safety rule.
 - A slow host could skip every part, as a leaver does. The Open would have to name it, and which host is slow changes by the minute.
