@@ -30,7 +30,7 @@ One simulated run each, with the model arithmetic.
 
 ## Cost
 
-A member that registers and then crashes or withholds its step delays the refresh by the attempt's time: 10 s at 64 members, and 20.5 s at 400. The attempt gets only what the Open has left of its waits, so the worst case is
+A member that registers and then crashes or withholds its step delays the refresh by the attempt's time: 10 s at 64 members, and 20.5 s at 400, plus [two paced broadcasts](../bugs/healthy-refresh-falls-back.md). The attempt gets only what the Open has left of its waits, so the worst case is
 unchanged at the default windows. A refresh with an absent member does not aggregate.
 
 ## On real processes

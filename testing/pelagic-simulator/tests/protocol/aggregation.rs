@@ -161,6 +161,20 @@ fn refresh_falls_back_if_the_aggregator_is_silent() {
     assert_eq!(count_outcomes(&simulation), [1, 7]);
 }
 
+/// Each broadcast takes 3 s here, which exceeds `aggregation_delay`.
+#[test]
+fn timeout_of_a_refresh_includes_the_paced_broadcasts_of_its_aggregator() {
+    let mut parameters =
+        Parameters { epoch_length: 43_200, phase_window_ms: 120_000, ..create_parameters(25) };
+    parameters.config.aggregation_delay = Duration::from_secs(2);
+    let mut simulation = Simulation::new(parameters);
+    wait_for_height(&mut simulation, 2);
+    simulation.wipe_disk(0);
+    simulation.start_node(0);
+    wait_until(&mut simulation, |simulation| simulation.get_counter("refreshes") == 1);
+    assert_eq!(count_outcomes(&simulation), [2, 0]);
+}
+
 #[test]
 fn handoff_falls_back_if_any_step_is_withheld() {
     let selectors: [fn(&AggregationStep) -> bool; 4] = [

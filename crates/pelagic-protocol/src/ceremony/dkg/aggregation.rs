@@ -38,7 +38,10 @@ use crate::sync::{Download, Downloader};
 
 /// A handoff spends at most its remaining lead over this, and this time, before it falls back.
 const HANDOFF_LIMITS: (u32, Duration) = (5, Duration::from_secs(150));
-/// A member awaits a refresh, so that spends at most the least time. It makes no attempt below that time over this.
+/// A member awaits a refresh, so that spends at most the least time, and this many paced broadcasts for the aggregator's
+/// root and sum.
+const REFRESH_BROADCAST_COUNT: u32 = 2;
+/// It makes no attempt below the least time over this.
 const MIN_REFRESH_DIVISOR: u32 = 2;
 /// The genesis has no deadline, and spends this multiple of the least time.
 const GENESIS_MULTIPLE: u32 = 4;
@@ -102,7 +105,8 @@ fn compute_timeout(
     let open_delay = due_at.map_or(Duration::ZERO, |time| time.compute_elapsed(context, next_height));
     if header.kind == CeremonyKind::Refresh {
         let max_delay = compute_max_open_delay(compute_window(context, header)).max(min_timeout);
-        return Some(max_delay.saturating_sub(open_delay).min(min_timeout))
+        let max_timeout = min_timeout + context.get_broadcast_duration() * REFRESH_BROADCAST_COUNT;
+        return Some(max_delay.saturating_sub(open_delay).min(max_timeout))
             .filter(|timeout| *timeout >= min_timeout / MIN_REFRESH_DIVISOR);
     }
     let height_count = (schedule.compute_deadlines(epoch).carry_over - next_height.0).0;
