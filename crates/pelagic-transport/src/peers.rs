@@ -19,6 +19,8 @@ use super::stream::address::Address;
 
 /// A connection that ends sooner was probably refused, and does not reset the dial backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// Each of them costs 2.5 attempts to connect per second of a stall.
+const RECENT_LOSS_COUNT: usize = 3;
 /// A non-member's queue may always grow to this size, whatever the other non-members use of [`NON_MEMBER_QUEUE_LIMIT`].
 const NON_MEMBER_QUEUE_RESERVE: usize = 16 << 10;
 
@@ -70,6 +72,8 @@ pub(crate) struct DialPlan {
     pub(super) has_demand: bool,
     /// Whether an agreement message does.
     pub(super) is_for_agreement: bool,
+    /// Whether the peer is among the last [`RECENT_LOSS_COUNT`] whose sessions have ended.
+    pub(super) is_recent_loss: bool,
     pub(super) backoff: Backoff,
 }
 
@@ -155,6 +159,8 @@ pub(crate) struct PeerTable<C> {
     max_non_member_count: usize,
     peers: HashMap<PeerId, Peer<C>>,
     non_members: HashSet<PeerId>,
+    /// The admitted peers whose Certification session has ended, in that order.
+    lost_peers: Vec<PeerId>,
     actions: VecDeque<(PeerId, Action<C>)>,
     dropped_count: u64,
 }
@@ -163,7 +169,16 @@ impl<C> PeerTable<C> {
     /// With a `max_non_member_count` of 0, only admitted peers may connect (T3).
     pub(super) fn new(own_id: PeerId, limits: LaneLimits, max_non_member_count: usize) -> Self {
         let (peers, non_members, actions) = Default::default();
-        Self { own_id, limits, max_non_member_count, peers, non_members, actions, dropped_count: 0 }
+        Self {
+            own_id,
+            limits,
+            max_non_member_count,
+            peers,
+            non_members,
+            actions,
+            dropped_count: 0,
+            lost_peers: Vec::new(),
+        }
     }
 
     pub(super) fn poll_action(&mut self) -> Option<(PeerId, Action<C>)> {
@@ -373,7 +388,17 @@ impl<C> PeerTable<C> {
         let needs_session = self.limits.is_full_mesh && peer.suspended.is_none();
         let address = peer.address.clone().filter(|_| has_demand || needs_session)?;
         let is_for_agreement = peer.has_agreement_message && !peer.queue.is_empty();
-        Some(DialPlan { address, has_demand, is_for_agreement, backoff: peer.backoff })
+        let is_recent_loss = self.lost_peers.iter().rev().take(RECENT_LOSS_COUNT).any(|lost| *lost == id);
+        Some(DialPlan { address, has_demand, is_for_agreement, is_recent_loss, backoff: peer.backoff })
+    }
+
+    /// Records that the session of `id` has started or ended.
+    pub(super) fn record_session_change(&mut self, id: PeerId, has_session: bool) {
+        let is_admitted = |id: &PeerId| self.peers.get(id).is_some_and(|peer| peer.address.is_some());
+        self.lost_peers.retain(|lost| *lost != id && is_admitted(lost));
+        if !has_session && self.limits.is_full_mesh && is_admitted(&id) {
+            self.lost_peers.push(id);
+        }
     }
 
     pub(super) fn record_dial_failure(&mut self, now: Instant, id: PeerId, error: &TransportError) {

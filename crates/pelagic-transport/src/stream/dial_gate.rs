@@ -39,12 +39,22 @@ pub(super) enum AttemptKind {
     Absent,
 }
 
+/// How likely it is that finality waits for an attempt after a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Normal,
+    /// Finality is stalled, or most peers have no session.
+    Urgent,
+    /// In addition, the sessions make no quorum, so only a new one can help.
+    LacksQuorum,
+}
+
 impl AttemptKind {
-    fn get_cost(self, is_urgent: bool) -> usize {
-        match (self, is_urgent) {
-            (Self::Absent, false) => 32,
-            (Self::Absent, true) | (_, false) => 4,
-            (_, true) => 1,
+    fn get_cost(self, urgency: Urgency) -> usize {
+        match (self, urgency) {
+            (Self::Absent, Urgency::Normal) => 32,
+            (Self::Absent, Urgency::Urgent) | (_, Urgency::Normal) => 4,
+            _ => 1,
         }
     }
 }
@@ -86,19 +96,19 @@ impl DialBudget {
     }
 
     /// Charges one attempt after a failure, or returns when that is possible.
-    fn take_retry(&mut self, now: Instant, kind: AttemptKind, is_urgent: bool) -> Result<(), Instant> {
+    fn take_retry(&mut self, now: Instant, kind: AttemptKind, urgency: Urgency) -> Result<(), Instant> {
         let (limiter, rate) = self.get_limiter(kind);
         let delay = limiter.compute_delay(now, rate);
         if !delay.is_zero() {
             return Err(now + delay);
         }
-        limiter.charge_cost(now, rate, kind.get_cost(is_urgent));
+        limiter.charge_cost(now, rate, kind.get_cost(urgency));
         Ok(())
     }
 
     fn record_return(&mut self, now: Instant, kind: AttemptKind) {
         let (limiter, rate) = self.get_limiter(kind);
-        limiter.refund_cost(now, rate, RETRIES_PER_SUCCESS * kind.get_cost(false));
+        limiter.refund_cost(now, rate, RETRIES_PER_SUCCESS * kind.get_cost(Urgency::Normal));
     }
 
     fn get_limiter(&mut self, kind: AttemptKind) -> (&mut RateLimiter, Rate) {
@@ -137,11 +147,11 @@ impl DialGate {
         }
     }
 
-    /// Waits until an attempt may start. `is_urgent` applies to one after a failure.
+    /// Waits until an attempt may start. `get_urgency` applies to one after a failure.
     pub(super) async fn admit_attempt(
         &self,
         kind: AttemptKind,
-        is_urgent: impl Fn() -> bool,
+        get_urgency: impl Fn() -> Urgency,
     ) -> DialPermit<'_> {
         let _turn = self.turns[kind as usize].lock().await;
         // So an attempt for agreement waits behind at most one other.
@@ -155,8 +165,8 @@ impl DialGate {
             let result = if matches!(kind, AttemptKind::Agreement | AttemptKind::First) {
                 self.budget.lock().take_slot(now, now + self.timely_duration).map(Some)
             } else {
-                let is_urgent = is_urgent();
-                self.budget.lock().take_retry(now, kind, is_urgent).map(|()| None)
+                let urgency = get_urgency();
+                self.budget.lock().take_retry(now, kind, urgency).map(|()| None)
             };
             match result {
                 Ok(slot) => return DialPermit { gate: self, kind, slot },
@@ -171,7 +181,7 @@ impl DialGate {
     /// Returns whether an attempt may start beside one that is unanswered, which needs that no other peer waits.
     pub(super) fn admit_concurrent_attempt(&self) -> bool {
         self.turns[AttemptKind::Retry as usize..].iter().all(|turn| turn.try_lock().is_ok())
-            && self.budget.lock().take_retry(Instant::now(), AttemptKind::Retry, true).is_ok()
+            && self.budget.lock().take_retry(Instant::now(), AttemptKind::Retry, Urgency::Urgent).is_ok()
     }
 }
 
@@ -215,7 +225,7 @@ mod tests {
         let attempts = JoinSet::from_iter((0..999).map(|_| {
             let (gate, start_times) = (gate.clone(), start_times.clone());
             async move {
-                let permit = gate.admit_attempt(kind, || false).await;
+                let permit = gate.admit_attempt(kind, || Urgency::Normal).await;
                 start_times.lock().push(origin.elapsed());
                 let duration = find_duration(start_times.lock().len() - 1);
                 sleep(duration.unwrap_or(Duration::from_secs(4))).await;
@@ -250,17 +260,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn absent_peers_get_sixteen_attempts_per_second_only_without_a_quorum_of_sessions() {
+        for (urgency, expected_seconds) in [(Urgency::Urgent, 100), (Urgency::LacksQuorum, 13)] {
+            let (gate, origin) = (DialGate::new(Duration::from_millis(250)), Instant::now());
+            for _ in 0..466 {
+                gate.admit_attempt(AttemptKind::Absent, || urgency).await;
+            }
+            assert_eq!(origin.elapsed().as_secs(), expected_seconds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn attempt_for_agreement_waits_behind_one_other() {
         let (gate, origin) = (Arc::new(DialGate::new(Duration::from_millis(250))), Instant::now());
         let _attempts = JoinSet::from_iter((0..999).map(|_| {
             let gate = gate.clone();
             async move {
-                let _permit = gate.admit_attempt(AttemptKind::First, || false).await;
+                let _permit = gate.admit_attempt(AttemptKind::First, || Urgency::Normal).await;
                 sleep(Duration::from_millis(220)).await;
             }
         }));
         sleep(Duration::from_millis(1)).await;
-        gate.admit_attempt(AttemptKind::Agreement, || false).await;
+        gate.admit_attempt(AttemptKind::Agreement, || Urgency::Normal).await;
         assert_eq!(origin.elapsed(), Duration::from_millis(220));
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pelagic_types::identifiers::PeerId;
@@ -12,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::address::Address;
-use super::dial_gate::{AttemptKind, DialPermit};
+use super::dial_gate::{AttemptKind, DialPermit, Urgency};
 use super::lane::{LaneContext, TIMER_GRID};
 use super::router::Router;
 use super::socket::{configure_socket, read_send_state};
@@ -70,7 +71,7 @@ impl Dialer {
             let (plan, is_stalled) = (self.poll_plan(address)?, *stall_changes.borrow_and_update());
             let dial_time = plan.backoff.compute_dial_time(
                 &context.compute_limits(),
-                plan.has_demand,
+                plan.has_demand || is_stalled && plan.is_recent_loss,
                 is_stalled,
                 stagger,
             );
@@ -86,7 +87,7 @@ impl Dialer {
         context.own_address.wait_until_checked().await;
         let permit = Box::pin(self.wait_for_admission(address)).await?;
         // A recovering validator has no open height, so only its connections show that it lacks a quorum.
-        if context.limits.is_full_mesh && 3 * disconnected_count > admitted_count || self.is_urgent() {
+        if self.lacks_quorum() || self.get_urgency() != Urgency::Normal {
             address.reset_lookup_interval();
         }
         let stream = match Box::pin(self.connect_socket(address)).await? {
@@ -104,21 +105,36 @@ impl Dialer {
         Some(result)
     }
 
-    /// Returns whether finality may wait for any connection.
-    fn is_urgent(&self) -> bool {
+    /// Returns whether this is the Certification lane, and over a third of the peers have no session.
+    fn lacks_quorum(&self) -> bool {
         let context = &self.router.context;
-        context.limits.is_full_mesh && self.router.is_cut_off() || *context.is_stalled.borrow()
+        let admitted_count = context.admitted_count.load(Ordering::Relaxed) as usize;
+        let disconnected_count = admitted_count.saturating_sub(context.connected_peers.count_peers());
+        context.limits.is_full_mesh && 3 * disconnected_count > admitted_count
+    }
+
+    fn get_urgency(&self) -> Urgency {
+        let context = &self.router.context;
+        if !(context.limits.is_full_mesh && self.router.is_cut_off() || *context.is_stalled.borrow()) {
+            Urgency::Normal
+        } else if self.lacks_quorum() {
+            Urgency::LacksQuorum
+        } else {
+            Urgency::Urgent
+        }
     }
 
     /// Returns `None` if dialing `address` must stop.
     fn classify_attempt(&self, address: &Arc<Address>) -> Option<AttemptKind> {
-        let DialPlan { is_for_agreement, backoff, .. } = self.poll_plan(address)?;
+        let DialPlan { is_for_agreement, is_recent_loss, backoff, .. } = self.poll_plan(address)?;
         // On the Background lane, only the other one shows a peer's return. A validator that few admit has no such sign.
         let is_return_noticed = self.router.context.limits.is_full_mesh
             || !self.router.has_session(&self.id) && !self.router.is_cut_off();
         Some(match backoff.count_recent_failures(Instant::now()) {
             0 if is_for_agreement => AttemptKind::Agreement,
             0 => AttemptKind::First,
+            // Its loss may have caused the stall, and a firewall may block its own dial.
+            _ if is_recent_loss && *self.router.context.is_stalled.borrow() => AttemptKind::Retry,
             failure_count
                 if is_return_noticed && (backoff.is_refused() || failure_count >= ABSENCE_FAILURE_COUNT) =>
             {
@@ -128,18 +144,21 @@ impl Dialer {
         })
     }
 
-    /// Waits in the gate's queue for this attempt's kind, and moves to another if a message changes that.
+    /// Waits in the gate's queue for this attempt's kind, and moves to another if a message or a stall changes that.
     async fn wait_for_admission(&self, address: &Arc<Address>) -> Option<DialPermit<'_>> {
+        let mut stall_changes = self.router.context.is_stalled.subscribe();
         loop {
             let (kind, context) = (self.classify_attempt(address)?, &self.router.context);
             let awaits_session = kind == AttemptKind::Absent && !context.limits.is_full_mesh;
-            let mut admission = pin!(context.dial_gate.admit_attempt(kind, || self.is_urgent()));
+            let mut admission = pin!(context.dial_gate.admit_attempt(kind, || self.get_urgency()));
             while self.classify_attempt(address)? == kind {
+                let is_recent_loss = self.poll_plan(address)?.is_recent_loss;
                 tokio::select! {
                     biased;
                     () = self.plan_changed.notified() => {}
                     permit = &mut admission => return Some(permit),
                     () = context.sleep_coarsely(TIMER_GRID), if awaits_session => {}
+                    _ = stall_changes.changed(), if is_recent_loss => {}
                 }
             }
         }

@@ -92,7 +92,11 @@ impl Router {
                 let has_stream = table.is_admitted(id) && table.is_connected(id);
                 let is_suspended = table.find_peer(id).is_some_and(|peer| peer.get_suspended().is_some());
                 context.stream_peers.set_member(id, has_stream);
-                context.connected_peers.set_member(id, has_stream || is_suspended);
+                let has_session = has_stream || is_suspended;
+                if context.connected_peers.contains_peer(&id) != has_session {
+                    context.connected_peers.set_member(id, has_session);
+                    table.record_session_change(id, has_session);
+                }
                 context.metrics.connected_non_members.set(table.count_non_members() as i64);
                 if let Some(peer) = table.find_peer(id) {
                     peer.iterate_connections().for_each(|connection| connection.peer_updated.notify_one());

@@ -196,6 +196,46 @@ fn dial_that_finds_a_restarted_peer_at_its_address_needs_one_handshake() {
 }
 
 #[test]
+fn stalled_node_dials_a_restarted_peer_before_those_that_have_been_absent_for_longer() {
+    let mut pair = Pair::suspend();
+    let (peer, address) = (pair.nodes[1].0.id, pair.nodes[1].0.address);
+    let mut peers = Vec::from_iter((10..=255).map(|byte| (PeerId([byte; 32]), "127.0.0.1:0".to_string())));
+    peers.push((peer, address.to_string()));
+    let router = pair.nodes[0].0.transport.certification.clone();
+    let (node, runtime) = &mut pair.nodes[0];
+    runtime.block_on(async {
+        node.transport.set_peers(peers.clone());
+        node.transport.set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
+    });
+    let cause_refusals = |pair: &mut Pair, peers: &[(PeerId, String)]| {
+        let is_refused = |id| {
+            router
+                .access_table(|table| table.plan_dial(Instant::now(), id))
+                .is_some_and(|plan| plan.backoff.is_refused())
+        };
+        pair.run_until(|pair| {
+            let _context = pair.nodes[0].1.enter();
+            router.send_messages(vec![(peers.iter().map(|(id, _)| *id).collect(), [9].into())]);
+            peers.iter().all(|(id, _)| is_refused(*id))
+        });
+    };
+    let (absent_peers, restarted_peers) = peers.split_at(peers.len() - 1);
+    cause_refusals(&mut pair, absent_peers);
+    pair.nodes.pop();
+    cause_refusals(&mut pair, restarted_peers);
+    // The restarted peer waits for its next attempt by then.
+    let dial_count = router.context.metrics.dials.get();
+    pair.run_until(|_| router.context.metrics.dials.get() > dial_count + 4);
+
+    pair.nodes.push(start_node(2, address));
+    let entry = (pair.nodes[0].0.id, "127.0.0.1:0".into());
+    pair.nodes[1].0.transport.set_peers(vec![entry]);
+    let dial_count = router.context.metrics.dials.get();
+    pair.run_until(|_| router.context.connected_peers.contains_peer(&peer));
+    assert!(router.context.metrics.dials.get() - dial_count < absent_peers.len() as u64 / 2);
+}
+
+#[test]
 fn second_process_is_refused_while_the_first_has_no_stream() {
     for lane in [Lane::Certification, Lane::Background] {
         let mut pair = Pair::suspend();
