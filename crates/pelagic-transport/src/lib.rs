@@ -326,6 +326,7 @@ impl Transport {
     pub fn set_peers(&mut self, mut peers: Vec<(PeerId, String)>) {
         self.monitor.override_addresses(&mut peers);
         self.admitted_peers = peers.iter().map(|(id, _)| *id).collect();
+        self.datagrams.set_admitted_count(peers.len());
         self.certification.set_peers(&peers);
         self.unflushed_commands.push(BackgroundCommand::SetPeers(peers));
     }

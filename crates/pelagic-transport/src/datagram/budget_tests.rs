@@ -244,6 +244,25 @@ fn peers_that_keep_sending_but_never_answer_starve_no_repetition() {
 }
 
 #[test]
+fn stall_opens_the_streams_of_silent_peers_only_if_the_others_make_no_quorum() {
+    for (disconnected_count, expected_counts) in [(0, 0..=2), (10, 64..=66)] {
+        let mut star = Star::connect();
+        star.get_media = |index| (index % 3 < 2, index % 3 < 2);
+        star.endpoint.admitted_count = PEER_COUNT + disconnected_count;
+        star.count_datagrams(create_seconds(180));
+        star.opened_indices.clear();
+        star.endpoint.set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
+        let count_idle_streams = |star: &Star| {
+            star.endpoint.links.values().filter(|link| link.get_stream_state() == StreamState::Idle).count()
+        };
+        let idle_count = count_idle_streams(&star);
+        star.count_datagrams(create_seconds(4));
+        let opened_count = idle_count - count_idle_streams(&star);
+        assert!(expected_counts.contains(&opened_count), "{opened_count} streams were opened");
+    }
+}
+
+#[test]
 fn stall_opens_few_idle_streams_and_only_for_agreement() {
     let outcome = Delivery { uses_datagram: true, ..Delivery::classify_message(&[]) };
     for (is_congested, expected_count) in [(true, 17), (false, 33)] {

@@ -97,6 +97,8 @@ pub(super) struct Endpoint {
     /// Whether the sweep has had a tick since then.
     has_ticked_since_receipt: bool,
     pub(super) conditions: NetworkConditions,
+    /// The admitted peers, with or without a link.
+    pub(super) admitted_count: usize,
     /// The suspended paths of the peers that have no link.
     disconnected_paths: HashMap<PeerId, Path>,
     session_peers: HashMap<SessionId, PeerId>,
@@ -134,6 +136,7 @@ impl Endpoint {
             received_at: now,
             has_ticked_since_receipt: false,
             conditions: NetworkConditions::default(),
+            admitted_count: 0,
         }
     }
 

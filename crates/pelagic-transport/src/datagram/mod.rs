@@ -182,6 +182,10 @@ impl Datagrams {
         self.endpoint.record_background_traffic(message_count);
     }
 
+    pub(super) fn set_admitted_count(&mut self, admitted_count: usize) {
+        self.endpoint.admitted_count = admitted_count;
+    }
+
     pub(super) fn set_conditions(&mut self, conditions: NetworkConditions) {
         self.endpoint.set_conditions(conditions);
     }

@@ -20,6 +20,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 const REPORT_INTERVALS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(12));
 /// The idle streams that one tick opens once only streams work: those of 1,000 members in 2 s.
 const OUTAGE_OPENING_COUNT: usize = 128;
+/// The idle streams that a search for restarted peers opens per tick of the sweep.
+const SEARCH_OPENING_COUNT: usize = 4;
 /// The streams that one tick probes during an outage, until one answers.
 const OUTAGE_TEST_COUNT: usize = 4;
 /// Paths fail together, so each one on which only the stream answers pays for opening this many to silent peers.
@@ -232,6 +234,23 @@ impl Endpoint {
         }
     }
 
+    /// Opens idle streams to silent peers if a stalled validator has no quorum without them. A restarted peer answers no
+    /// datagram of its former session, and a firewall may block its own dial.
+    fn search_restarted_peers(&mut self, now: Instant) {
+        if !self.conditions.is_stalled || self.conditions.is_congested {
+            return;
+        }
+        let answering_count = self.links.keys().filter(|peer| !self.responsiveness.is_silent(peer)).count();
+        if 3 * answering_count >= 2 * self.admitted_count {
+            return;
+        }
+        let idle_peers = self.list_peers_with(StreamState::Idle).into_iter();
+        let silent_peers = idle_peers.filter(|peer| self.responsiveness.is_silent(peer));
+        for peer in fastrand::choose_multiple(silent_peers, SEARCH_OPENING_COUNT) {
+            self.send_control(peer, Medium::Stream, self.create_probe(now));
+        }
+    }
+
     pub(super) fn poll_probes(&mut self, now: Instant) {
         let Some(sampled_peers) =
             self.sweep.poll_tick(now, self.links.keys().copied(), self.conditions.is_congested)
@@ -256,6 +275,7 @@ impl Endpoint {
         if self.answers.has_outage(now) {
             self.handle_outage(now);
         }
+        self.search_restarted_peers(now);
         for peer in sampled_peers {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             if self.responsiveness.is_responsive(&peer) {
