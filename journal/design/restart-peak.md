@@ -39,7 +39,7 @@ With 33 of 100 paused, those two threads took 0.7 ms/s instead of 1.9, in one ru
 
 A first version counted a peer as absent after two timeouts. By argument, the peers of a brief partition would then have waited minutes behind a dead third.
 
-**Cost.** A validator that accepts no connection finds a restarted peer among 133 dead ones in up to 266 s instead of 33 s, or in a stall 33 s instead of 8 s. Beside a silent third, a pair whose datagrams
+**Cost.** A validator that accepts no connection finds a restarted peer among 133 dead ones in up to 266 s instead of 33 s, or in a stall 33 s instead of 8 s. [The stall's part was a bug](../bugs/restarted-peer-waits-behind-dead-ones.md). Beside a silent third, a pair whose datagrams
 alone are blocked waits four times longer for its stream, unless finality stalls. A lone restart sends 5/8 of its polls one handshake later.
 
 ## What failed
