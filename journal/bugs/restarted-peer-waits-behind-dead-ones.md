@@ -10,7 +10,7 @@ needs its answer (P6). These are the seconds from each restart to the next final
 | 46 | 2.2, 3.1, 2.4, 2.3 | 1.6, 4.9, 2.4, 3.5 | 1.7, 1.7, 1.6, 2.1; 2.2, 1.7, 2.2, 2.0 |
 | 100 | 7.4, 0.3, 3.8 | over 47, 28.7, 1.6, 5.5 | 8.1, 2.7, 7.6, 0.3 beside another network; 2.0, 2.2, 2.1, 2.7 |
 
-With 46 and no firewall, it took 1.6 to 2.4 s after the fix.
+With 46 and no firewall, it took 1.2 to 2.4 s after the fix, and 1.4 to 2.5 s on 68e770c7. That includes the start, and was not traced.
 
 **Cause.** Two budgets were cut to a quarter, since a returning peer dials by itself. Idle streams to silent peers opened once in 8 s, also in a stall, and only that ends the session
 of a restarted one. Its dial then waited behind every dead peer, at 4 per second.
