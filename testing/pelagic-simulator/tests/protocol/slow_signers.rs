@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use pelagic_protocol::Config;
 use pelagic_protocol::types::identifiers::{InstanceId, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Subject};
 use pelagic_protocol::types::statement::Statement;
@@ -17,10 +18,16 @@ const QUORUM: usize = 15;
 
 /// Returns a chain on one site whose last `f` members are down, and a running member that is no collector.
 fn start_exact_quorum(seed: u64) -> (Simulation, usize) {
+    start_with_collector_count(seed, Config::default().collector_count)
+}
+
+fn start_with_collector_count(seed: u64, collector_count: usize) -> (Simulation, usize) {
+    let parameters = Parameters::new_with_hardware(seed, COMMITTEE_SIZE);
     let mut simulation = start_chain(Parameters {
+        config: Config { collector_count, ..parameters.config.clone() },
         max_latency: Duration::from_millis(1),
         corrupts_shadows: false,
-        ..Parameters::new_with_hardware(seed, COMMITTEE_SIZE)
+        ..parameters
     });
     (QUORUM..COMMITTEE_SIZE).for_each(|index| simulation.crash_node(index));
     simulation.advance_time(Duration::from_secs(5));
@@ -61,6 +68,25 @@ fn signer_that_stalls_for_three_seconds_causes_no_retry_draw_or_fallback() {
         assert_eq!(list_senders(&traffic, is_ticket), BTreeSet::new(), "seed {seed}");
         // A fallback of all paths needs two retries.
         assert_eq!(simulation.get_counter("retries"), retry_count, "seed {seed}");
+    }
+}
+
+/// With fewer than `f + 1` ranked collectors, only a backup can confirm the source's notices.
+#[test]
+fn signer_that_stalls_for_three_seconds_causes_one_draw_beside_few_ranked_collectors() {
+    for seed in 0..3 {
+        let (mut simulation, index) = start_with_collector_count(seed, 4);
+        let traffic = record_traffic(&mut simulation, |_| true);
+        simulation.stall_node(index, Duration::from_millis(3100));
+        simulation.advance_time(Duration::from_secs(3));
+        let draws =
+            BTreeSet::from_iter(traffic.borrow().iter().filter_map(|(_, message)| {
+                match get_agreement(message)? {
+                    AgreementMessage::Backup { position, draw, .. } => Some((*position, *draw)),
+                    _ => None,
+                }
+            }));
+        assert_eq!(draws.len(), 1, "seed {seed}: {draws:?}");
     }
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
+use pelagic_protocol::Config;
 use pelagic_simulator::overload::start_chain;
-use pelagic_simulator::{LATENCY_LIMIT, Parameters, Percentiles, Placement, Plan, Role};
+use pelagic_simulator::{LATENCY_LIMIT, Parameters, Percentiles, Placement, Plan, Role, Simulation};
 
 /// Returns the latencies of `duration` from 10 s on, with exactly `q` correct members in three regions.
 fn measure_latencies(
@@ -43,5 +44,33 @@ fn sources_that_hold_every_lease_sustain_no_backlog_at_short_rounds() {
         let parameters = Parameters::new_with_round_interval(seed, 7, 20);
         let latencies = measure_latencies(parameters, 2, 450, Duration::from_secs(2));
         assert!(latencies.tail < LATENCY_LIMIT / 2, "seed {seed}: {latencies}");
+    }
+}
+
+/// Ranks are predictable, so the coalition holds those of the first heights. Only a backup can refute its notices.
+#[test]
+fn false_notices_of_every_ranked_collector_postpone_no_first_draw() {
+    for seed in 0..4 {
+        for behavior in [Behavior::SilentCollector, Behavior::HiddenLocks] {
+            let behaviors = vec![Behavior::StallingCollector { delay_ms: 60_000 }, behavior];
+            let mut simulation = Simulation::new(Parameters {
+                committee_size: 7,
+                round_interval_ms: 500,
+                epoch_length: 10_000,
+                max_backlog: 1000,
+                is_synchronous: true,
+                latency_limit: Some(LATENCY_LIMIT),
+                regional_loss_probability: Some(0.0),
+                config: Config { collector_count: 1, ..Config::default() },
+                plan: Some(Plan::new(Placement::Collectors(1), Behavior::Combined(behaviors), 2)),
+                ..Parameters::new_fault_free(seed)
+            });
+            simulation
+                .run_until(Duration::from_secs(60), |simulation| simulation.get_final_height() >= Some(12));
+            assert!(
+                simulation.get_final_height() >= Some(12),
+                "seed {seed}: height 12 is not final after 60 s"
+            );
+        }
     }
 }

@@ -57,12 +57,14 @@ impl Pacemaker {
         true
     }
 
-    /// Returns whether an attempt starts. No backup can help while the source lacks signatures, but it may be lying.
-    pub fn poll_attempt(&mut self, is_source_waiting: bool) -> bool {
+    /// Returns whether an attempt starts. A notice that `is_trusted` postpones it, but may be a lie. So a forced attempt
+    /// counts at least as the second, which has a draw in a lag too.
+    pub fn poll_attempt(&mut self, is_trusted: bool) -> bool {
         let is_forced = self.expiry_count >= FIRST_FORCED_EXPIRY && self.expiry_count.is_power_of_two();
-        let starts = self.is_overdue && (!is_source_waiting || is_forced);
-        self.is_overdue &= !starts;
-        self.attempt += u32::from(starts);
+        let starts = self.is_overdue && (!is_trusted || is_forced);
+        if starts {
+            (self.is_overdue, self.attempt) = (false, self.attempt.max(is_forced.into()) + 1);
+        }
         starts
     }
 
@@ -119,5 +121,16 @@ mod tests {
             });
             assert_eq!(Vec::from_iter(expiries), expected);
         }
+    }
+
+    #[test]
+    fn first_attempt_that_a_notice_cannot_postpone_counts_as_the_second() {
+        let mut pacemaker = Pacemaker::default();
+        let attempts = (1..=8).map(|expiry_count| {
+            (pacemaker.expiry_count, pacemaker.is_overdue) = (expiry_count, true);
+            pacemaker.poll_attempt(true);
+            pacemaker.get_attempt()
+        });
+        assert_eq!(Vec::from_iter(attempts), [0, 0, 0, 2, 2, 2, 2, 3]);
     }
 }

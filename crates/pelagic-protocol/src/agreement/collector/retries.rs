@@ -21,8 +21,8 @@ const LATE_RESERVE_ATTEMPT: u32 = 4;
 const SLOW_SIGNER_ROUND_TRIP_COUNT: u32 = 8;
 
 impl Collector {
-    /// Returns whether a notice of its source explains the wait of `position`, and then sets the timer for its end. If the
-    /// position `is_stalled`, the missing signature is not merely lost.
+    /// Returns whether a notice of its source postpones the attempt of `position`, and then sets the timer for its end. If
+    /// the position `is_stalled`, the missing signature is not merely lost.
     pub fn poll_source_wait(&mut self, context: &mut Context, position: Position, is_stalled: bool) -> bool {
         // Variants split the signatures of the correct collectors, and only retries join them (C4).
         let end = self
@@ -33,7 +33,13 @@ impl Collector {
             self.slow_signer_until =
                 context.now + context.config.max_round_trip * SLOW_SIGNER_ROUND_TRIP_COUNT;
         }
-        is_waiting
+        // Only a correct target can check a notice. False alarms use up the budget for its draw.
+        is_waiting && (self.has_correct_target(position) || !self.budget.poll_capacity(context, Urgency::Low))
+    }
+
+    fn has_correct_target(&self, position: Position) -> bool {
+        let collection = self.collections.get(&position);
+        collection.is_some_and(|collection| collection.targets.has_correct_target(&collection.committee))
     }
 
     /// Returns whether a height has recently stalled while its source lacked signatures.
@@ -43,7 +49,8 @@ impl Collector {
 
     /// Returns whether the budget allows a retry of `position` to add targets (C13).
     pub fn may_add_targets(&self, context: &mut Context, position: Position) -> bool {
-        let is_urgent = matches!(position, Position::Height(_)) && !self.is_source_waiting(context, position);
+        let is_urgent = matches!(position, Position::Height(_))
+            && !(self.has_correct_target(position) && self.is_source_waiting(context, position));
         self.budget.poll_capacity(context, if is_urgent { Urgency::High } else { Urgency::Low })
     }
 
