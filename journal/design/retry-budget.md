@@ -11,7 +11,7 @@ Use what agreement itself observes, and let the probes only scale timers.
 
 | evidence | rule |
 | --- | --- |
-| The source says that it lacks signatures. | Ask the ranked collectors once, to check that. Draws, reserves and the streams wait. |
+| The source says that it lacks signatures. | Ask the ranked collectors once, and hold one draw if they are fewer than `f + 1`. Further draws, reserves and the streams wait. |
 | The suspected source delivers after all. | A false alarm costs 128 messages of one budget, which final heights earn. |
 | Slow outcomes keep arriving in a lag. | They restart the timers of the lowest height. This replaces the saturation's `4 R`. |
 | A higher height has its outcome. | This one is lost, so neither of those rules delays it. |
@@ -55,6 +55,23 @@ On processes, with `slow-host`'s scripts (100 validators on four cores of a shar
 
 The four scripts of bugs 149 and 150 pass, and 159 of the `overload` attack's seeds 0 to 159. Seed 31, with processors at 75%, has 5% late heights.
 
+## Checking a notice
+
+The ranked collectors alone [were too weak a check](../bugs/false-notices-postpone-the-draw.md). The letters are the switches of [this patch](retry-budget-notices.patch). The first column counts the failures in 500 latency seeds
+with more liars. The others are packets per height over the usual, beside an honest source, in 4 seeds.
+
+| option | failed | `slow` | `late` |
+| --- | --- | --- | --- |
+| unchanged | 2 | 2.20 | 1.00 |
+| a first draw while the debt is at most 256 (`AL`) | 0 | 1.96 | 1.01 |
+| the same, and always one at the second expiry (`AL2FU`) | 0 | 2.56 | 1.32 |
+| a first draw while the debt is at most 768 (`HLU`) | 0 | 2.85 | 1.33 |
+
+The product has `AL`, and a draw at the fourth expiry at the latest. That broke three tests of `slow_signers.rs`, whose 22 members have `f + 1` ranked collectors. Such a committee needs no draw, and now has none.
+So the cost in that table is that of a larger committee, and those three tests no longer describe one.
+
+With one ranked collector of 7 members, and liars that hold the first ranks and hide their locks, the worst height of 24 seeds fell from 31.4 s to 1.2. With two of 10, it fell from 12.5 s to 1.3.
+
 ## What failed
 
 | attempt | result |
@@ -72,6 +89,7 @@ The four scripts of bugs 149 and 150 pass, and 159 of the `overload` attack's se
 1. **75% load.** Behind one link, about half of the seeds exceed 20 s: the first retries close the streams to that host, and each reconnection costs more. On processors, about 1 of 12 exceeds 6 s;
    `votes` exceeds 40 s in a third. So those tests keep their 50%. A heartbeat's answer, with a quorum per open height, takes up to a quarter of the bytes, and only a recovery needs those.
 2. **A stall of 1 s still doubles the packets** of its heights, since no cheaper check bounds a lie.
-3. **Lying collectors that also equivocate** exceed 2 s as often as before, in 4 or 5 of 96 seeds, but the worst took 2.5 to 4.5 s instead of 2.2.
-4. **A loss of 1 s at 20 ms rounds** takes 1.4 s instead of 1.2, and over 2 s in 2 of 12 seeds instead of none. The others' wide retries had repaired it by accident.
-5. **The first seconds after 33 of 100 disks are wiped** still exceed 2 s beside a slow host, which then also does the handshakes, polls and registrations.
+3. **The first seconds after 33 of 100 disks are wiped** still exceed 2 s beside a slow host, which then also does the handshakes, polls and registrations. [The trace](slow-host-peak.md).
+
+Two earlier findings did not repeat on da61c8d7, before the draw above: a loss of 1 s at 20 ms rounds took 1.16 s on average and at most 1.6 in 24 seeds, and `liar` at most 1.8 s in 96. Which change
+ended them was not traced.

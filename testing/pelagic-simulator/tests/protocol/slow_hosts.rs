@@ -63,8 +63,8 @@ fn exact_quorum_beside_a_slow_host_keeps_finality_within_its_limit() {
     assert_timely_finality(&mut simulation, Duration::from_secs(10));
 }
 
-/// Expected to fail: "Short rounds on saturated hosts" in docs/known-issues.md. The handshakes of the wiped members make a
-/// height late, and the retries then sustain the lag, since the probes of those members hide the slow host.
+/// Expected to fail: "Short rounds on saturated hosts" in docs/known-issues.md. The handshakes and polls of the wiped
+/// members take several seconds of the slow host's spare capacity.
 #[test]
 #[should_panic(expected = "P6")]
 fn wiped_members_get_shares_beside_a_slow_host_while_finality_keeps_its_limit() {

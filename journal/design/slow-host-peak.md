@@ -1,0 +1,22 @@
+# The peak beside a slow host
+
+**Problem.** After 33 of 100 disks are wiped, heights beside a slow host still exceed 2 s. The expected failure is `wiped_members_get_shares_beside_a_slow_host_while_finality_keeps_its_limit`.
+
+**Trace.** Two runs on a machine with load averages of 150 to 400 had a p99 of 7.4 and 11.3 s. A slow member has 12.5 ms/s. Its threads in the second run, in ms/s:
+
+| seconds | what happens | protocol | listener | storage and journal | arithmetic | datagrams sent per second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 to 9 | no fault | 5.1 to 7.0 | 0.2 | 0 | 0 | 26 |
+| 13 to 18 | the third returns | 7.6 | 3.5 | 0.2 | 0 | 80 |
+| 18 to 30 | the backlog drains | 8.7 to 9.4 | 0.5 | 1.0 to 1.5 | under 0.2 | 48 |
+| 34 to 52 | the refresh | 8.1 to 9.6 | 0.6 | up to 0.4 | 0.6 | 37 |
+
+From second 11 to 21, that member finalized 0.7 of 2 heights per second. Per second, it sent 47 datagrams of probes and answers against 16, and on streams 30 agreement messages, 28 of the ceremony, and 22 polls, statuses and inventories.
+By estimate, the return costs it 80 ms, which is 15 s of its spare capacity, and arrives within 5 s. In the first run, timers took 2.3 to 2.8 ms/s of the mean state machine from then on, against 0.3 before.
+
+So the peak is the returning members' one-time work, which shares a thread and a priority with agreement. The slowest height's critical path had 3.0 s before a slow member's vote, and 1.9 s in one slow member's partial signature.
+
+**Attempt.** [One build](slow-host-peak.patch) delays control passes by twice the queueing delay (`C`), lowers the listener's priority (`H`), and keeps datagrams beside a slow signer (`F`). Its one run, with all three, had 11.4 s.
+That shows nothing: it was 5 s late before the third returned, and at such load averages [a control](../bugs/151-ceremonies-starve.md) fails too. None of it is in the product. The handoff's script was not run again.
+
+**Not tried.** A receiver that spends a bounded share of its time on the Background lane while finality lags; returning members that spread their invitations and key confirmations.
