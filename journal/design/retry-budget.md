@@ -50,8 +50,11 @@ On processes, with `slow-host`'s scripts (100 validators on four cores of a shar
 | wiped disks: p99, s | 44.8, and 43.9 with this work switched off; most heights missing | 4.8, 2.1, 4.7 |
 | the same: time to the new shares, s | none | 17, 16, 17 |
 | a handoff: p99, s | 4.9 with only the first commit | 2.7, 2.8 |
-| `targeted-pauses` of 49: p99 / maximum, ms | 271, 730, 723 / 1,230 | 741, 1,044, 730 / 1,223, and once 2,446 on two busy cores, untraced |
+| `targeted-pauses` of 49: p99 / maximum, ms | 271, 730, 723 / 1,230 | 741, 1,044, 730 / 1,223, and once 2,446 on two busy cores |
 | `collector-kills` of 49: the same | 193 / 278 | 183 / 190 |
+
+Those maxima are multiples of the testbed's `STREAM_TIMEOUT`: its subscriber waits 1.2 s at each paused server that it tries. In a run of 400 with a maximum of 3,686 ms, every subscriber of a running server had the first height
+after 1.0 s in one fault and 0.34 s in the other. The six of paused servers had it after 1.2, 2.4 or 3.7 s.
 
 The four scripts of bugs 149 and 150 pass, and 159 of the `overload` attack's seeds 0 to 159. Seed 31, with processors at 75%, has 5% late heights.
 
