@@ -17,6 +17,7 @@ mod group_key;
 mod hints;
 mod late_endorsers;
 mod latency;
+mod long_stalls;
 mod overload;
 mod participation;
 mod parts;

@@ -69,7 +69,9 @@ impl Collector {
             self.sources.record_duration(context, step, context.now - awaited.signed_at);
             self.suspects.expect_copy(context, collection, awaited);
         }
-        collection.is_wide &= collection.is_public || !context.is_lagging();
+        // The attempts that precede the reserves may have used up the budget, which the next step would then await (C13).
+        collection.is_wide &=
+            collection.is_public || collection.targets.has_reserves() || !context.is_lagging();
         let is_standing = self.standing.contains_peer(step, &context.own_peer);
         let is_for_all = std::mem::take(&mut collection.outcomes.is_rescue)
             || (collection.is_public || collection.is_hidden_quorum(&outcome))

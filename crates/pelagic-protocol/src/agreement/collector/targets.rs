@@ -103,6 +103,10 @@ impl Targets {
         }
     }
 
+    pub fn has_reserves(&self) -> bool {
+        !self.reserves.is_empty()
+    }
+
     /// Records that member `sender` lacks signatures of `step`, if it is a backup.
     pub fn record_wait(&mut self, now: Duration, sender: u16, step: Step) {
         if self.collectors[self.ranked_count..].contains(&sender) {
