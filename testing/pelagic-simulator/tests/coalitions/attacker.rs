@@ -13,6 +13,9 @@ use pelagic_protocol::{Block, Bytes, rank_members};
 
 use crate::coalition::{Coalition, Signatures};
 
+/// Shorter than the longest lease that a member accepts (C11).
+const LEASE_INTERVAL: Duration = Duration::from_secs(23);
+
 /// How long before a deadline the coalition acts.
 pub const MARGIN: Duration = Duration::from_millis(10);
 /// Maximizes the expected number of failed views among the 2,400 forks of one hour.
@@ -90,7 +93,7 @@ pub struct Attacker {
     incumbent: Option<(usize, (InstanceId, View))>,
     /// The first view in which a correct member sent a prepare.
     first_election: Option<(InstanceId, View)>,
-    has_lease: bool,
+    next_lease_at: Duration,
 }
 
 impl Attack {
@@ -168,7 +171,7 @@ impl Attacker {
             views: BTreeMap::new(),
             incumbent: None,
             first_election: None,
-            has_lease: false,
+            next_lease_at: Duration::ZERO,
         }
     }
 
@@ -203,7 +206,8 @@ impl Attacker {
             return;
         }
         // Only a target gets the signatures of a fork (C1).
-        if !std::mem::replace(&mut self.has_lease, true) {
+        if coalition.simulation.now >= self.next_lease_at {
+            self.next_lease_at = coalition.simulation.now + LEASE_INTERVAL;
             let announcement = Announcement { step: Step::Vote, lease_ms: u32::MAX, lead: None };
             coalition.broadcast_message(coalition.dishonest[0], Message::Announcement(announcement));
         }
