@@ -12,3 +12,4 @@ Each was written before its cluster started.
 5. **Would `SCHED_IDLE` for the arithmetic thread shorten the heights of a handoff, and what do the cheaper heights gain?** Clusters differ too much for separate runs, so a script switches the policy every 6 s within one.
 6. **Does one budget for retries end the peaks beside a slow host?** Traced runs of the main job and of `exact-quorum`.
 7. **Which of the 23 fault scenarios pass with 400 members on 24 unselected hosts of 4 cores, and does the burst at the last endorsements of 1,000 remain?** Five deployments.
+8. **Does a saturation that ends prevent the collapse at 1,000, and which scenarios with a handoff pass?** Four deployments.

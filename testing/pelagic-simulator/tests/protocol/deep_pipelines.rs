@@ -88,3 +88,18 @@ fn burst_drains_under_jitter_and_loss() {
     let median = latencies[latencies.len() / 2];
     assert!(median <= LATENCY_LIMIT / 2, "P6: the median latency after the burst is {median:?}");
 }
+
+/// With 4% loss, a step of 49 members loses as many datagrams as one of 1,000 with 0.2%.
+#[test]
+fn saturation_ends_on_lossy_links_after_its_queue_has_drained() {
+    let mut simulation = start_exact_quorum(Parameters::new_with_round_interval(0, 49, 200));
+    simulation.parameters.get_hardware().loss_probability = 0.04;
+    simulation.advance_time(Duration::from_secs(5));
+    simulation.parameters.get_hardware().max_jitter = Duration::from_millis(2500);
+    simulation.advance_time(Duration::from_secs(10));
+    simulation.parameters.get_hardware().max_jitter = Duration::ZERO;
+    let (started_at, timeout) = (simulation.now, Duration::from_secs(30));
+    let is_drained = simulation.run_until(timeout, |simulation| measure_lag(simulation) <= LATENCY_LIMIT / 2);
+    println!("the lag is {:?} after {:?}", measure_lag(&simulation), simulation.now - started_at);
+    assert!(is_drained, "P6: finality is {:?} behind after {timeout:?}", measure_lag(&simulation));
+}

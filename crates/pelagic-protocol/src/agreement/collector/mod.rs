@@ -50,6 +50,9 @@ use crate::context::Context;
 use crate::replica::{Progress, VerifiedOutcome};
 use crate::timer::Timer;
 
+/// A saturation ends this many times `max_round_trip` after its queue.
+const SATURATION_ROUND_TRIP_COUNT: u32 = 16;
+
 /// A height is queued if it opens while this many lower ones await their vote quorum. At the chain's own pace a longer
 /// wait would add to every height without a prompt leader, and so sustain the lag.
 const MIN_QUEUED_HEIGHT_COUNT: usize = 2;
@@ -70,6 +73,8 @@ pub(crate) struct Collector {
     slow_signer_until: Duration,
     /// Whether the present lag has shown that capacity limits it, and not the round trips.
     is_saturated: bool,
+    /// When the queueing delay last exceeded half of `max_round_trip`.
+    queued_at: Duration,
     /// When a height last became final.
     finalized_at: Duration,
 }
@@ -109,10 +114,16 @@ impl Collector {
         }
     }
 
-    /// A saturation lasts until finality no longer lags, since the sole collectors then hide the queue from the probes (C10).
+    /// A saturation outlasts its queue, which the sole collectors hide from the probes. It must still end, since it has no
+    /// second copies, and so random loss alone could sustain its lag (C10).
     pub fn update_saturation(&mut self, context: &Context) {
-        self.is_saturated = context.is_lagging()
-            && (self.is_saturated || compute_queueing_delay(context) > context.config.max_round_trip);
+        let (delay, max_round_trip) = (compute_queueing_delay(context), context.config.max_round_trip);
+        if delay > max_round_trip / 2 {
+            self.queued_at = context.now;
+        }
+        let has_recent_queue = context.now < self.queued_at + max_round_trip * SATURATION_ROUND_TRIP_COUNT;
+        self.is_saturated =
+            context.is_lagging() && (self.is_saturated && has_recent_queue || delay > max_round_trip);
     }
 
     pub fn is_saturated(&self) -> bool {

@@ -20,10 +20,12 @@ use crate::agreement::overload::{compute_queueing_delay, is_overloaded, poll_col
 use crate::context::Context;
 use crate::timer::Timer;
 
-/// After this many times `max_round_trip` without progress, the members' retries take over the repair.
+/// After this many times `max_round_trip` without progress, the members' retries take over the repair of a higher height.
 const MAX_WAIT_ROUND_TRIP_COUNT: u32 = 12;
-/// How often a collector asks for the signatures of one step of a height.
+/// How often a collector asks for the signatures of one step of a higher height.
 const MAX_REQUEST_COUNT: u32 = 6;
+/// The requests for the first height of a step never end, and their interval doubles only this often.
+const FIRST_HEIGHT_DOUBLING_COUNT: u32 = 3;
 
 /// What a peer asks for again at one position.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,7 +109,7 @@ impl Collector {
             if is_first && poll_collector_delay(context, awaited.progress_at, delay) {
                 self.send_notice(context, height, awaited);
             }
-            if context.now <= end {
+            if is_first || context.now <= end {
                 self.request_signatures(context, height, awaited, is_first);
             }
         }
@@ -216,8 +218,9 @@ impl Collector {
     ) {
         let Some(collection) = self.collections.get_mut(&Position::Height(height)) else { return };
         let AwaitedOutcome { step, requests: (count, requested_at), .. } = awaited;
-        let interval = get_notice_interval(context) * (1 << count.min(MAX_REQUEST_COUNT)) / 2;
-        if count >= MAX_REQUEST_COUNT || !poll_collector_delay(context, requested_at, interval) {
+        let max_doubling_count = if is_first { FIRST_HEIGHT_DOUBLING_COUNT } else { MAX_REQUEST_COUNT };
+        let interval = get_notice_interval(context) * (1 << count.min(max_doubling_count)) / 2;
+        if !is_first && count >= MAX_REQUEST_COUNT || !poll_collector_delay(context, requested_at, interval) {
             return;
         }
         let Some(has_signed) = find_partial_signers(collection, step) else { return };
