@@ -17,6 +17,9 @@ By estimate, the return costs it 80 ms, which is 15 s of its spare capacity, and
 So the peak is the returning members' one-time work, which shares a thread and a priority with agreement. The slowest height's critical path had 3.0 s before a slow member's vote, and 1.9 s in one slow member's partial signature.
 
 **Attempt.** [One build](slow-host-peak.patch) delays control passes by twice the queueing delay (`C`), lowers the listener's priority (`H`), and keeps datagrams beside a slow signer (`F`). Its one run, with all three, had 11.4 s.
-That shows nothing: it was 5 s late before the third returned, and at such load averages [a control](../bugs/151-ceremonies-starve.md) fails too. None of it is in the product. The handoff's script was not run again.
+That shows nothing: it was 5 s late before the third returned, and at such load averages [a control](../bugs/151-ceremonies-starve.md) fails too. A second run, at a load average of about 130, had 24.0 s and 38 missing heights. None of it is in the product.
+
+Without those switches, the same build had 11.6 s with wiped disks and 16.9 s in the handoff, in one run each at that load. It has [the draw that checks a notice](retry-budget.md#checking-a-notice), which the two traced runs lack.
+These runs cannot separate that draw's cost from the machine's load.
 
 **Not tried.** A receiver that spends a bounded share of its time on the Background lane while finality lags; returning members that spread their invitations and key confirmations.
