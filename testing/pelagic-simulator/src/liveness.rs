@@ -16,9 +16,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
 const PROGRESS_WINDOW_COUNT: u32 = 16;
 /// One hour of rounds, within which the 99th percentile must hold.
 const PERCENTILE_HEIGHT_COUNT: u64 = 7200;
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
-/// That of G4.
-const MAX_REPORT_TIMEOUT: Duration = Duration::from_secs(3600);
+const CONVERGENCE_TIMEOUT_SECONDS: u32 = 120;
 
 /// The result of a run that violated no invariant.
 #[derive(Debug, PartialEq, Eq)]
@@ -148,42 +146,21 @@ fn check_restoration(simulation: &mut Simulation) {
 /// Stops the chain, and requires every honest node to catch up, backfill, erase and, if it has left, retire.
 fn check_convergence(simulation: &mut Simulation) {
     simulation.parameters.max_backlog = 0;
-    let started_at = simulation.now;
-    await_repair(simulation, CONVERGENCE_TIMEOUT, |simulation| {
+    let find_defect = |simulation: &Simulation| {
         (0..simulation.nodes.len())
             .find_map(|index| find_node_defect(simulation, index))
             .or_else(|| find_divergence(simulation))
-    });
-    // G4: without enough tallies, a seal waits for the report timeout.
-    let report_timeout = simulation.genesis.schedule.compute_epoch_duration() / 2;
-    let timeout = CONVERGENCE_TIMEOUT + report_timeout.min(MAX_REPORT_TIMEOUT);
-    await_repair(simulation, timeout.saturating_sub(simulation.now - started_at), find_missing_seal);
-}
-
-/// Requires `find_defect` to find none within `timeout`.
-fn await_repair(
-    simulation: &mut Simulation,
-    timeout: Duration,
-    find_defect: fn(&Simulation) -> Option<String>,
-) {
-    let deadline = simulation.now + timeout;
-    while let Some(defect) = find_defect(simulation) {
-        if simulation.now >= deadline {
-            trace_nodes(simulation);
-            panic!("{defect}");
+    };
+    for _ in 0..CONVERGENCE_TIMEOUT_SECONDS * 4 {
+        if find_defect(simulation).is_none() {
+            return;
         }
         simulation.advance_time(Duration::from_millis(250));
     }
-}
-
-fn find_missing_seal(simulation: &Simulation) -> Option<String> {
-    let epoch = simulation.genesis.schedule.compute_epoch(simulation.get_final_height()?);
-    simulation.list_members(simulation.get_committee(epoch)?).into_iter().find_map(|index| {
-        let node =
-            Some(&simulation.nodes[index]).filter(|node| !node.is_dishonest() && !node.is_decommissioned)?;
-        let count = node.get_status()?.unsealed_segment_count;
-        (count > 0).then(|| format!("liveness: node {index} lacks the seals of {count} segments"))
-    })
+    trace_nodes(simulation);
+    if let Some(defect) = find_defect(simulation) {
+        panic!("{defect}");
+    }
 }
 
 fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
@@ -200,6 +177,9 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
         }
         if ranges != [simulation.parameters.first_height..=final_height] {
             return Some(format!("P4: the history of node {index} is {ranges:?} after backfill"));
+        }
+        if let count @ 1.. = node.get_status()?.unsealed_segment_count {
+            return Some(format!("liveness: node {index} lacks the seals of {count} segments"));
         }
     }
     if let Some(name) = simulation.checker.find_obsolete_secret(borrow_cluster!(simulation), index) {

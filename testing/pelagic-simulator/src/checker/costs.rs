@@ -8,7 +8,9 @@ use std::time::Duration;
 use pelagic_dkg::{Format, compute_encryption_size};
 use pelagic_protocol::types::endorsement_file::EndorsementFile;
 use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
-use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Request};
+use pelagic_protocol::types::message::{
+    CeremonyMessage, Contribution, DraftKind, Message, Request, SegmentMessage,
+};
 use pelagic_protocol::{Effect, Event, Hash, JobQueue};
 
 use super::ControlLog;
@@ -40,6 +42,8 @@ struct Account {
     job_count: usize,
     /// By how much a test has advanced its clock.
     skipped_time: Duration,
+    /// How often it has sent a proposal with a report. Building and checking that report takes two jobs.
+    report_proposal_count: usize,
 }
 
 #[derive(Default)]
@@ -162,6 +166,11 @@ impl Costs {
                     }
                 });
             }
+            Message::Segment(message)
+                if matches!(**message, SegmentMessage::Proposal { tallies: Some(_), .. }) =>
+            {
+                self.accounts.entry(sender).or_default().report_proposal_count += 1;
+            }
             Message::Response { request, payload } => {
                 for recipient in recipients {
                     self.charge_account(cluster, *recipient, |account| {
@@ -200,7 +209,8 @@ impl Costs {
             && loss_probability + regional_loss_probability.unwrap_or(0.0) == 0.0
             && !cluster.nodes.iter().any(|node| node.is_dishonest());
         let max_copied_size = if is_reliable { item_size.max(account.distinct_size / 2) } else { usize::MAX };
-        let report_job_count = account.skipped_time.div_duration_f64(REPORT_JOB_INTERVAL) as usize;
+        let interval_count = account.skipped_time.div_duration_f64(REPORT_JOB_INTERVAL) as usize;
+        let report_job_count = interval_count.min(2 * account.report_proposal_count);
         for (name, cost, limit) in [
             ("drafts", account.requested_drafts.len(), draft_count),
             ("bytes", account.downloaded_size, item_count * item_size),

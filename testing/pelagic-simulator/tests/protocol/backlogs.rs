@@ -50,8 +50,13 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
     });
     let traffic = record_traffic(&mut simulation, |_| true);
     stop_chain_at(&mut simulation, 3);
-    let [_, (duration, _)] = [1, 40].map(|count| measure_burst(&mut simulation, count));
+    let [(_, single_count), (duration, burst_count)] =
+        [1, 40].map(|count| measure_burst(&mut simulation, count));
     assert!(duration < LATENCY_LIMIT, "{duration:?}");
+    assert!(
+        5 * burst_count < 3 * single_count,
+        "{burst_count} messages per height, and {single_count} for one"
+    );
     // The lag ends before the last two heights.
     let (positions, height_count) = (Position::Height(Height(5))..=Position::Height(Height(42)), 38);
     let (mut collectors, mut signatures) = (BTreeSet::new(), BTreeSet::new());
@@ -85,6 +90,8 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
     assert!(outcome_count <= height_count * copy_counts.iter().sum::<usize>(), "{outcome_count} outcomes");
     // Only the four outside the bitmap tell the witness.
     assert!(late_vote_count <= 40 * 4, "{late_vote_count} late votes");
+    // Three collectors of a step get 12 signatures each, and send 20 outcomes. Any other message counts against that.
+    assert!(burst_count - late_vote_count / 40 <= 3 * (3 * 12 + 20), "{burst_count} messages per height");
 }
 
 /// C11: before the first height, the coalition takes every lease of the partial signatures and receipts.
@@ -177,14 +184,19 @@ fn long_round_trips_and_short_rounds_grow_no_backlog() {
             max_backlog: 1000,
             max_latency: round_trip / 2,
             is_synchronous: true,
-            latency_limit: Some(round_trip * 6),
+            latency_limit: Some(round_trip * 4),
             plan: Some(Plan {
                 ordering: MessageOrdering::Slowest,
                 ..Plan::new(Placement::Random, Behavior::Silent, 0)
             }),
             ..Parameters::new_fault_free(1)
         });
-        // C9: the blocks that arrive before the first height is final may wait for it, and each takes three round trips.
+        wait_until(&mut simulation, |simulation| {
+            simulation.nodes.iter().all(|node| node.get_published_height() >= Some(4))
+        });
+        // C9: height 5 may wait from its round until the first height is final, which takes three round trips.
+        let max_wait = round_trip * 3 - simulation.genesis.schedule.round_interval * 4;
+        simulation.parameters.latency_limit = Some(round_trip * 4 + max_wait);
         wait_for_height(&mut simulation, 1 + 3 * round_trip_ms / round_interval_ms);
         simulation.advance_time(round_trip);
         simulation.parameters.latency_limit = Some(round_trip * 4);

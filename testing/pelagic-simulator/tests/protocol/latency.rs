@@ -223,7 +223,8 @@ fn member_gets_an_outcome_from_few_collectors() {
     // serves the farthest region, whose signatures are too late to name another.
     let mut others = (0..22).filter(|index| index % 3 != 2 && !targets.contains(index));
     assert!(others.clone().count() >= 4 && others.all(|index| counts[index] == 3), "{counts:?}, {targets:?}");
-    assert!(counts.iter().all(|count| *count <= 7), "{counts:?}");
+    counts.sort_unstable();
+    assert!(counts[..8].iter().all(|count| *count == 3) && counts[21] <= 7, "{counts:?}");
 }
 
 #[test]

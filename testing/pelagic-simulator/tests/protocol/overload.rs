@@ -255,8 +255,9 @@ fn backlog_drains_within_20_seconds_beside_ceremonies_on_the_slowest_links() {
 /// The queues exceed the acknowledgement timeout, so the streams close.
 #[test]
 fn reconnections_repeat_only_the_lowest_heights_of_a_backlog_under_overload() {
-    let stall_counts = [0, 1, 2, 3].map(check_reconnections_under_overload);
-    assert!(stall_counts.iter().any(|count| *count > Some(6)), "only {stall_counts:?} connections stalled");
+    let stall_counts = Vec::from_iter((0..16).filter_map(check_reconnections_under_overload).take(4));
+    assert_eq!(stall_counts.len(), 4, "too few seeds send a vote above the lowest heights");
+    assert!(stall_counts.iter().any(|count| *count > 6), "only {stall_counts:?} connections stalled");
 }
 
 /// Returns how many connections have stalled, unless no vote above the lowest heights was sent.

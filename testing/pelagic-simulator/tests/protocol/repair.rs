@@ -85,10 +85,10 @@ fn stalled_signer_causes_few_retries_and_less_than_twice_the_traffic() {
     }
 }
 
-/// A member that has lost an outcome may time out before a distant collector repairs that. Its retry is lost too.
 #[test]
 fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
     let (mut simulation, index) = start_exact_quorum(0);
+    let timeout_count = simulation.get_counter("source_timeouts");
     for (step, loses_outcome) in [
         (Step::Vote, false),
         (Step::Sign, false),
@@ -97,16 +97,12 @@ fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
         (Step::Sign, true),
     ] {
         let height = simulation.get_final_height().unwrap() + 8;
-        let (mut paths, timeout_count) = (BTreeSet::new(), simulation.get_counter("source_timeouts"));
+        let mut paths = BTreeSet::new();
         // Each path loses the first such message.
         simulation.set_message_filter(move |envelope| {
             let message = Message::decode(&envelope.payload).unwrap();
             let Some(message) = get_agreement(&message) else { return true };
             let is_affected = match message {
-                AgreementMessage::Signature { is_retry: true, sources, .. } => {
-                    assert!(loses_outcome && envelope.sender == index && !sources.is_empty(), "{message:?}");
-                    return false;
-                }
                 AgreementMessage::Signature { subject, .. } => {
                     !loses_outcome && envelope.sender == index && subject.get_step() == step
                 }
@@ -125,8 +121,8 @@ fn collectors_repair_a_lost_signature_or_outcome_without_a_timeout() {
         wait_for_height(&mut simulation, height + 8);
         let latency = take_max_latency(&mut simulation);
         assert!(latency < Duration::from_millis(620), "{step:?}, {loses_outcome}: {latency:?}");
-        assert!(simulation.get_counter("source_timeouts") <= timeout_count + u64::from(loses_outcome));
     }
+    assert_eq!(simulation.get_counter("source_timeouts"), timeout_count);
 }
 
 /// The others finalize without it, so each history response gives it another lowest height to retry.
