@@ -51,7 +51,8 @@ Each replacement with a mutation in the last column failed under it, on every se
 
 | test | failed runs | cause |
 | --- | --- | --- |
-| `corrected_blocks_change_their_views_together` | 2 of 12, and none of 100 in 0.4.0 | The product. The ninth height opens 0.7 s late, and then needs two elections: 2.05 s. |
+| `corrected_blocks_change_their_views_together` | 2 of 12, and none of 100 in 0.4.0 | The product: 2.05 s. One member opens the ninth height only after the correction, and the notices about a lower height's view 1 hold its view 0 (C12). Ending that hold above a view change was not tried, since it may sustain a slow signer's view changes. |
+| `burst_of_forks_drains_…` | 2 of 48 | The product: [a collector that is its own source](../bugs/alternating-elections.md#still-open). |
 | `late_height_takes_no_more_packets_…` | 1 of 2, its own seed | 284 packets for 283. Not traced. |
 | `corrected_blocks_are_timely_between_regions`, `wiped_members_get_shares_…`, `start_without_the_highest_record_…` | 3 of 12, 1 of 3, 2 of 30 | Expected failures that did not occur. |
 | `unserved_bundles::` | 1 of 12 at first | A restarted endorser also fetches the bundle of a member whose inventory has not arrived. |
@@ -60,5 +61,5 @@ Each replacement with a mutation in the last column failed under it, on every se
 ## Seeds
 
 Mixed seed 1461 and overload seed 32 pass on 68e770c7, so their failures were not traced. Mixed seeds 2,000 to 4,999 pass on 821ba703. On c821bae9, four of seeds 0 to 1,999 fail P6: 564, 1089, 1394
-and 1904, each with a collector that falsely says that it lacks signatures. About 0.4% of the overload seeds
+and 1904, each with a collector that falsely says that it lacks signatures. Since one draw checks a notice, they pass, and so do the `latency` attack's seeds 0 to 2,999. About 0.4% of the overload seeds
 [fail](../design/overload-seeds-at-75-percent.md), and `check-mutations` has 117 of them, so a change of all schedules breaks it about once in three times.

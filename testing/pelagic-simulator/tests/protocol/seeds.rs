@@ -53,6 +53,12 @@ fn fixed_seeds_pass_and_exercise_faults() {
     }
 }
 
+/// In each, a standing collector falsely says that it lacks signatures.
+#[test]
+fn seeds_with_a_stalling_collector_are_timely() {
+    assert!(run_seeds([564, 1089, 1394, 1904])["timed_publications"] > 0);
+}
+
 #[test]
 fn seeds_with_resizing_pass() {
     let outcomes = (0..16).map(|seed| {

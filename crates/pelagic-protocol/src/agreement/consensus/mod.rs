@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use pelagic_safety::{Signer, SigningState};
 use pelagic_types::committee::Committee;
-use pelagic_types::identifiers::{InstanceId, PeerId, View};
+use pelagic_types::identifiers::{InstanceId, PeerId, Position, View};
 use pelagic_types::statement::{Claim, Ticket, Value};
 pub(crate) use proposals::Proposal;
 use proposals::Proposals;
@@ -45,6 +45,8 @@ pub(crate) struct StableProposer {
     peer: Option<PeerId>,
     /// When `peer` became the incumbent.
     elected_at: Duration,
+    /// The position whose view made `peer` the incumbent.
+    elected_position: Option<Position>,
     /// Until then, view 1 is not optimistic.
     cautious_until: Duration,
 }
@@ -129,8 +131,19 @@ impl StableProposer {
     /// end in different orders.
     fn set_peer(&mut self, instance: &Instance<'_>, peer: Option<PeerId>, now: Duration) {
         if self.peer != peer && !instance.has_failed_ancestor {
-            (self.peer, self.elected_at) = (peer, now);
+            (self.peer, self.elected_at, self.elected_position) =
+                (peer, now, Some(instance.id.get_position()));
         }
+    }
+
+    /// Returns when `peer` became the incumbent, unless the others may still need an election at `position`. A late
+    /// election ends the view of those that had an incumbent, so they hold theirs at the next height (V5).
+    fn find_election_time(&self, peer: PeerId, position: Position) -> Option<Duration> {
+        let is_next_height = matches!(
+            (self.elected_position, position),
+            (Some(Position::Height(elected_height)), Position::Height(height)) if height == elected_height + 1
+        );
+        (self.peer == Some(peer) && !is_next_height).then_some(self.elected_at)
     }
 }
 
@@ -327,9 +340,9 @@ impl Consensus {
 
         let is_vote_due = proposer.is_ready();
         let proposer = if let Poll::Ready(index) = proposer { index } else { None };
-        let elected_at = proposer
-            .filter(|index| stable_proposer.peer == Some(committee.get_peer(*index)))
-            .map(|_| stable_proposer.elected_at);
+        let elected_at = proposer.and_then(|index| {
+            stable_proposer.find_election_time(committee.get_peer(index), instance.id.get_position())
+        });
         let (start, timeout) = match view_id.view {
             View(1) if self.current.is_optimistic && is_contested => (self.signable_at, Duration::ZERO),
             View(1) if self.current.is_optimistic => self.compute_timer(Some(Duration::ZERO), round_trip * 2),

@@ -1,3 +1,4 @@
+use pelagic_types::identifiers::Height;
 use pelagic_types::message::Outcome;
 use pelagic_types::statement::{QuorumCertificate, Statement, Vote};
 
@@ -11,6 +12,7 @@ struct Harness {
     signer: Signer,
     consensus: Consensus,
     stable_proposer: StableProposer,
+    is_parent_signable: bool,
 }
 
 impl Harness {
@@ -26,6 +28,7 @@ impl Harness {
             fixture,
             consensus: Consensus::default(),
             stable_proposer: StableProposer::default(),
+            is_parent_signable: true,
         }
     }
 
@@ -67,7 +70,7 @@ impl Harness {
             id: self.create_vote(0, 0).instance,
             committee: &self.fixture.genesis.committee,
             candidates: branches.iter().map(|branch| self.create_vote(*branch, 0).value).collect(),
-            is_parent_signable: true,
+            is_parent_signable: self.is_parent_signable,
             is_vote_late: false,
             queued_until: Duration::ZERO,
         };
@@ -107,6 +110,22 @@ fn elected_proposer_is_the_incumbent_until_a_timeout() {
     assert_eq!(harness.stable_proposer.peer, Some(harness.fixture.genesis.committee.get_peer(2)));
     harness.advance_to(705, &[0, 1]);
     assert_eq!(harness.stable_proposer.peer, None);
+}
+
+#[test]
+fn view_1_passes_before_its_parent_is_signable_except_at_the_height_after_an_election() {
+    for (elected_height, expected_expiry_ms) in [(None, 1353), (Some(Height(0)), 1705)] {
+        let mut harness = Harness { is_parent_signable: false, ..Harness::new_cautious() };
+        harness.stable_proposer.peer = Some(harness.fixture.genesis.committee.get_peer(2));
+        harness.stable_proposer.elected_position = elected_height.map(Position::Height);
+        harness.enter_view(1);
+        harness.insert_proposal(2, harness.create_vote(1, 1), None);
+        harness.advance_to(0, &[1]);
+        harness.is_parent_signable = true;
+        let expiry_ms =
+            (1000..2000).find(|now_ms| !harness.advance_to(*now_ms, &[1]).0.timeout_values.is_empty());
+        assert_eq!(expiry_ms, Some(expected_expiry_ms));
+    }
 }
 
 #[test]
