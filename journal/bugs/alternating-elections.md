@@ -8,11 +8,6 @@ it had passed in advance (V5), and they dropped their incumbent. At the next hei
 **Fix.** At the height after its election, a member gives view 1 its whole duration. The other group's election then ends in time, and both have an incumbent. A dishonest incumbent gains `1.5 D` once per
 election. Letting the expired members adopt the lowest ticket was not built: a dishonest incumbent sees the tickets, and would stall whenever its coalition has the lowest.
 
-**Measured** in the model build: 2 of 24 runs failed before, one of them for this reason, and 2 of 48 after, for the reason below.
+**Measured** in the model build: 2 of 24 runs failed before, one of them for this reason, and 2 of 48 after, for [another](view-expiry-counts-as-queue.md).
 
 **Test.** `view_1_passes_before_its_parent_is_signable_except_at_the_height_after_an_election`.
-
-## Still open
-
-In runs 8 and 36 one member publishes a height up to 2.2 s after the others. It collects the receipts itself, but too few members send it theirs, and it says that it lacks signatures. In run 36 its other
-source is dishonest, and it neither times out nor retries until it fetches the history. Probably its budget (C13) is used up, and its own notices postpone its attempts.

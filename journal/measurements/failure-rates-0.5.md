@@ -52,7 +52,6 @@ Each replacement with a mutation in the last column failed under it, on every se
 | test | failed runs | cause |
 | --- | --- | --- |
 | `corrected_blocks_change_their_views_together` | 2 of 12, and none of 100 in 0.4.0 | The product: 2.05 s. One member opens the ninth height only after the correction, and the notices about a lower height's view 1 hold its view 0 (C12). Ending that hold above a view change was not tried, since it may sustain a slow signer's view changes. |
-| `burst_of_forks_drains_…` | 2 of 48 | The product: [a collector that is its own source](../bugs/alternating-elections.md#still-open). |
 | `late_height_takes_no_more_packets_…` | 1 of 2, its own seed | 284 packets for 283. Not traced. |
 | `corrected_blocks_are_timely_between_regions`, `wiped_members_get_shares_…`, `start_without_the_highest_record_…` | 3 of 12, 1 of 3, 2 of 30 | Expected failures that did not occur. |
 | `unserved_bundles::` | 1 of 12 at first | A restarted endorser also fetches the bundle of a member whose inventory has not arrived. |

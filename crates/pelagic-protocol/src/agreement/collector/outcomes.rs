@@ -5,6 +5,7 @@ use std::time::Duration;
 use pelagic_types::identifiers::{Height, PeerId, Position};
 use pelagic_types::message::{AgreementMessage, Hint, Outcome};
 use pelagic_types::report::Step;
+use pelagic_types::statement::Statement;
 
 use super::Collector;
 use super::recipients::{Broadcast, Source, count_subscribers};
@@ -66,7 +67,10 @@ impl Collector {
         if let Some(awaited) = collection.awaited.take_if(|awaited| awaited.step <= step)
             && awaited.step == step
         {
-            self.sources.record_duration(context, step, context.now - awaited.signed_at);
+            let duration = context.now - awaited.signed_at;
+            let is_timeout_quorum = matches!(&outcome, Outcome::Quorum(quorum) if matches!(quorum.statement, Statement::Timeout { .. }));
+            self.sources.detect_queue(context, duration, is_timeout_quorum);
+            self.sources.record_duration(context, step, duration);
             self.suspects.expect_copy(context, collection, awaited);
         }
         // The attempts that precede the reserves may have used up the budget, which the next step would then await (C13).

@@ -128,10 +128,16 @@ impl Sources {
         self.queued_delivery_at
     }
 
-    pub fn record_duration(&mut self, context: &Context, step: Step, duration: Duration) {
-        if duration > context.config.max_round_trip * 2 {
+    /// Records whether an outcome that took `duration` shows a queue. The signers of one that `is_timeout_quorum` may have
+    /// waited for their view to expire.
+    pub fn detect_queue(&mut self, context: &Context, duration: Duration, is_timeout_quorum: bool) {
+        let view_duration = context.config.vote_timeout * is_timeout_quorum.into();
+        if duration > context.config.max_round_trip * 2 + view_duration {
             self.queued_delivery_at = context.now;
         }
+    }
+
+    pub fn record_duration(&mut self, context: &Context, step: Step, duration: Duration) {
         let (average, duration) =
             (&mut self.durations[step as usize], duration.min(context.config.max_round_trip));
         *average = Some((average.unwrap_or(duration) * HISTORY_WEIGHT + duration) / (HISTORY_WEIGHT + 1));
@@ -168,6 +174,19 @@ impl Sources {
 mod tests {
     use super::*;
     use crate::test_support::Fixture;
+
+    #[test]
+    fn expiry_of_a_view_is_no_queue() {
+        let mut context = Fixture::new(4).create_context(0);
+        context.now = Duration::from_secs(10);
+        let verdicts =
+            [(500, false), (620, false), (620, true), (901, true)].map(|(duration_ms, is_timeout_quorum)| {
+                let mut sources = Sources::default();
+                sources.detect_queue(&context, Duration::from_millis(duration_ms), is_timeout_quorum);
+                sources.get_queued_delivery_time() == context.now
+            });
+        assert_eq!(verdicts, [false, true, false, true]);
+    }
 
     #[test]
     fn timeout_follows_the_duration_of_a_step_up_to_a_limit() {
