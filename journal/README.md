@@ -33,6 +33,12 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Sources, deputies and the cost of a round](design/outcome-sources.md)
 - [Reproducing overload](design/overload-model.md)
 - [Repair by runs, and what remains of the reaction to a lag](design/repair-by-runs.md)
+- [The reaction to a lag](design/retry-budget.md)
+- [The peak beside a slow host](design/slow-host-peak.md)
+- [The overload seeds that still fail](design/overload-seeds-at-75-percent.md)
+- [Forks with the targets of any other height](design/narrow-forks.md)
+- [The tail with all members present](design/healthy-tail.md)
+- [The wake-ups of a height, and the cost of a late one](design/wake-ups-of-a-height.md)
 
 ## Ceremonies
 
@@ -54,6 +60,11 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The arithmetic of a reshare](design/reshare-arithmetic.md)
 - [The cost of verifiable encryption](design/verifiable-encryption.md)
 - [How many members keep a part](design/holder-margin.md)
+- [A ceremony's rate: spare capacity, and no starvation](design/ceremony-rate.md)
+- [A refresh of a large committee](design/aggregated-refresh.md)
+- [Late endorsers](design/late-endorsers.md)
+- [The control pass during a ceremony](design/control-pass.md)
+- [Ceremonies across the seal](design/ceremonies-across-the-seal.md)
 
 ## Identities and keys
 
@@ -108,6 +119,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Hidden validators and their sentries](design/sentries.md)
 - [Peer transport](design/node-transport.md)
 - [Stalled paths, slow readers and duplicates](design/path-failures.md)
+- [The peak after a restart, and the cost of absent peers](design/restart-peak.md)
 
 ## Node and upgrades
 
@@ -130,6 +142,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Combining 267 partial signatures](design/threshold-combination.md)
 - [SHA-256, ChaCha20-Poly1305 and X25519](design/transport-primitives.md)
 - [Verification hints and the table of vote keys](design/verification-hints.md)
+- [Chained buckets](design/chained-buckets.md)
 
 ## Relays and clients
 
@@ -168,6 +181,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The simulator](design/simulator.md)
 - [Searching successive disk losses](design/successive-disk-losses.md)
 - [Checking the promises from outside](design/testbed.md)
+- [Showing a slow host in the simulator](design/slow-host-model.md)
 
 ## Measurements
 
@@ -189,6 +203,8 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Long searches of seeds](measurements/seed-searches-0.3.md)
 - [Time of the test suite](measurements/test-time.md)
 - [How often the directed overload tests of 0.4.0 fail on other seeds](measurements/failure-rates-0.4.md)
+- [Where the time goes in 0.5](measurements/where-the-time-goes-0.5.md)
+- [How often the directed tests fail on other seeds](measurements/failure-rates-0.5.md)
 
 ## Reviews
 
@@ -234,3 +250,6 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the fixes of 142, 146 and the probe](reviews/0.5-scores.md)
 - [Review of the reviewers' fixes: the switch, the answers and the relayer](reviews/0.5-second-fixes.md)
 - [Promise check of the fixes](reviews/0.5-promise-check.md)
+- [Review of the changes to agreement](reviews/0.5-speed-agreement.md)
+- [Review of the speed changes to ceremonies, pacing, seals and downloads](reviews/0.5-speed-ceremonies.md)
+- [Review of the transport's and the runtime's speed changes](reviews/0.5-speed-transport.md)
