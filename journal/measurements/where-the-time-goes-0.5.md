@@ -13,3 +13,4 @@ Each was written before its cluster started.
 6. **Does one budget for retries end the peaks beside a slow host?** Traced runs of the main job and of `exact-quorum`.
 7. **Which of the 23 fault scenarios pass with 400 members on 24 unselected hosts of 4 cores, and does the burst at the last endorsements of 1,000 remain?** Five deployments.
 8. **Does a saturation that ends prevent the collapse at 1,000, and which scenarios with a handoff pass?** Four deployments.
+9. **Does the main job meet its target in three runs that alternate with 0.4.0, and what do 400 members at 100 ms take?** Three deployments of 4-core hosts, each with both versions, and one of 8-core hosts.
