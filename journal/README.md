@@ -253,3 +253,4 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the changes to agreement](reviews/0.5-speed-agreement.md)
 - [Review of the speed changes to ceremonies, pacing, seals and downloads](reviews/0.5-speed-ceremonies.md)
 - [Review of the transport's and the runtime's speed changes](reviews/0.5-speed-transport.md)
+- [Review of the tests that changed since 68e770c7](reviews/0.5-speed-tests.md)

@@ -24,3 +24,5 @@ per second if the sessions make no quorum. In any stall, the last three peers wh
 
 **Tests.** Each failed with its rule disabled: `stall_opens_the_streams_of_silent_peers_only_if_the_others_make_no_quorum`,
 `absent_peers_get_sixteen_attempts_per_second_only_without_a_quorum_of_sessions` and `stalled_node_dials_a_restarted_peer_before_those_that_have_been_absent_for_longer`.
+
+The test of the dial order failed in half of its runs: the absent peers still had the gate's burst, and were dialed without waiting. It now uses that burst up first, with the same bound. It passes 24 of 24 runs, and fails 4 of 4 without the fix.

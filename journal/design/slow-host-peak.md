@@ -23,3 +23,13 @@ Without those switches, the same build had 11.6 s with wiped disks and 16.9 s in
 These runs cannot separate that draw's cost from the machine's load.
 
 **Not tried.** A receiver that spends a bounded share of its time on the Background lane while finality lags; returning members that spread their invitations and key confirmations.
+
+## On an idle machine
+
+8ce4db71 and 44703158 alternated three times on an idle machine of 32 cores, with four per run. No run ended its ceremony, and all 18 failed.
+
+| the worst p99 in s, and the missing heights of 130 | 0.4.0 | now |
+| --- | --- | --- |
+| wiped disks, 80% stolen | 36.4 (61), 46.1 (82), 41.1 (74) | 7.2, 11.5, 11.7 (none) |
+| handoff, 85% | 42.8 (83), 22.1 (30), 11.6 (13) | 10.8 (4), 13.9 (10), 9.0 (0) |
+| handoff, 70% | 0.59, 0.40, 0.46 | 0.29, 0.34, 0.31 |

@@ -221,6 +221,8 @@ fn stalled_node_dials_a_restarted_peer_before_those_that_have_been_absent_for_lo
     };
     let (absent_peers, restarted_peers) = peers.split_at(peers.len() - 1);
     cause_refusals(&mut pair, absent_peers);
+    // The gate admits 256 further attempts at once. Only after those do the absent peers wait in its queue.
+    pair.run_until(|_| router.context.metrics.dials.get() > absent_peers.len() as u64 + 256 + 4);
     pair.nodes.pop();
     cause_refusals(&mut pair, restarted_peers);
     // The restarted peer waits for its next attempt by then.
