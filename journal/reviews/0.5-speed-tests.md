@@ -51,3 +51,9 @@ about 300 seeds, so it has none. In run 38 the ratio fails because the single bl
 ## Expected failures
 
 The table in `docs/testing.md` still named `repair_after_a_change_of_route_…`, which passes, and lacked `wiped_members_get_shares_beside_a_slow_host_…`.
+
+## Later changes, which no second reviewer has checked
+
+- `check-mutations` runs seed 1733 as an [expected failure](../design/overload-seeds-at-75-percent.md).
+- Both mutations of S19 also disable the refusal of omitted tallies, which rejects the same proposals and hid them. The checker reports both.
+- The test of the dial order [uses up the gate's burst first](../bugs/restarted-peer-waits-behind-dead-ones.md).
