@@ -203,6 +203,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Long searches of seeds](measurements/seed-searches-0.3.md)
 - [Time of the test suite](measurements/test-time.md)
 - [How often the directed overload tests of 0.4.0 fail on other seeds](measurements/failure-rates-0.4.md)
+- [The figures of 0.4.0 on 24 hosts](measurements/figures-0.4.md)
 - [Where the time goes in 0.5](measurements/where-the-time-goes-0.5.md)
 - [How often the directed tests fail on other seeds](measurements/failure-rates-0.5.md)
 

@@ -14,3 +14,81 @@ Each was written before its cluster started.
 7. **Which of the 23 fault scenarios pass with 400 members on 24 unselected hosts of 4 cores, and does the burst at the last endorsements of 1,000 remain?** Five deployments.
 8. **Does a saturation that ends prevent the collapse at 1,000, and which scenarios with a handoff pass?** Four deployments.
 9. **Does the main job meet its target in three runs that alternate with 0.4.0, and what do 400 members at 100 ms take?** Three deployments of 4-core hosts, each with both versions, and one of 8-core hosts.
+
+## Method
+
+The [method](where-the-time-goes.md#method) and the limits are those of 0.4.0: 338 ms for a height, and 7 s for a handoff. No host was selected. The main job is `regions/ordinary-network` on 24 hosts of 4 cores.
+Its paused third is eight whole hosts, so each other one runs 17 members. A sampler read each thread's scheduler statistics every 2 s. Latency is p50 / p99 / maximum in ms.
+
+## The main job, traced
+
+Each column is one run on other hosts, so they do not compare.
+
+| | 68e770c7 | 9523fef5 | 323c6f6b | 536558d4 |
+| --- | --- | --- | --- | --- |
+| New in it | | spaced messages, sliced scrub | cheaper heights | the retry budget |
+| The slowest host's stolen time in the handoff, % | 43 | 44 | 58 | 20 |
+| A height | 408 / 723 / 1,007 | 478 / 912 / 1,525 | 495 / 2,899 / 4,192 | 380 / 558 / 1,067 |
+| The middle 10%: network; computing; disk; waiting | 312; 4; 24; 69 | 316; 7; 40; 115 | 308; 7; 48; 133 | 322; 4; 12; 43 |
+| The slowest 1%, likewise | 126; 14; 269; 408 | 220; 15; 196; 639 | 285; 18; 146; 3,154 | 259; 9; 17; 634 |
+| Has the Open: half / 90% / last, s | 5.6 / 5.7 / 5.8 | 1.0 / 1.1 / 1.4 | 1.1 / 1.2 / 2.1 | 0.7 / 0.8 / 0.9 |
+| Has `q` complete dealings | 45 / 45 / 46 | 47 / 48 / 50 | 96 / 97 / 98 | 39 / 40 / 41 |
+| Has endorsed | 78 / 79 / 82 | 77 / 81 / 90 | 102 / 104 / **266 of 267** | 68 / 70 / 72 |
+| Up to 90% of those: computing / sending / disk / run queue, % | 6.5 / 2.5 / 1.6 / 25 | 8.8 / 2.7 / 2.2 / 40 | 8.1 / 2.6 / 3.1 / 24 | 5.9 / 2.1 / 1.5 / 20 |
+
+The rest of a ceremony waits for its paced downloads. The last signatures and endorsements came from the hosts with the most stolen time.
+
+| The slowest host's threads, ms/s | protocol | arithmetic | streams and listener | storage | tunnel and kernel |
+| --- | --- | --- | --- | --- | --- |
+| 68e770c7, before the lead | 440 | 0 | 89 | 18 | 383 |
+| 68e770c7, the dealings | 514 | 350 | 267 | 7 | 688 |
+| 68e770c7, the completions | 475 | 1,034 | 291 | 7 | 1,061 |
+| 68e770c7, after the Activate | 441 | 5 | 114 | 116 | 409 |
+| 536558d4, before the lead | 467 | 0 | 35 | 28 | 475 |
+| 536558d4, the handoff | 495 | 676 | 260 | 6 | 1,069 |
+
+On 68e770c7, a member's state machine took 3.6 ms/s before the lead, and 8 to 10 in the handoff. Of the latter, timers took 2.7 to 4.2, receipts 1.2 to 1.4, and the ceremony's messages 1.5 to 2.3.
+
+- The worst heights of 68e770c7 came with the scrub, in which each member read 52 MB of bundles at once.
+- The peak of 323c6f6b was no lack of processor time: a collector on a host that was 42% busy waited 1.9 s before it combined.
+- That run also switched the arithmetic threads to `SCHED_IDLE` and back every 6 s. The protocol threads' time in the run queue fell by 11 to 23% on four hosts. That is too little for the risk of starving a ceremony.
+
+## The main job beside 0.4.0
+
+Three deployments each ran 312f78d4 and 8ce4db71, untraced. The second started with 0.4.0. All six runs passed every verdict.
+
+| deployment | 312f78d4 | most stolen, % | handoff, s | 0.4.0 | most stolen, % | handoff, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 450 / 707 / 1,043 | 43 | 68 | 443 / 656 / 840 | 41 | 87 |
+| 2 | 473 / 926 / 1,550 | 40 | 94 | 467 / 707 / 976 | 32 | 79 |
+| 3 | 476 / 952 / 1,317 | 50 | 86 | 417 / 738 / 1,064 | 32 | 86 |
+
+**The target of 676 is missed, and p99 is worse than that of 0.4.0 in each pair.** The new code's runs had more stolen time, which it may itself cause. Its handoff takes 4.4 to 4.7 core-s per member for 5.3, but receives 31 MB for 28.
+The cause was not traced. The first suspects are the ceremony's rate of up to three times its plan, and the peak of new streams after the Open.
+
+**What stands in the way.** Beside a host with 57 to 60% stolen, p99 was 590 to 660 ms in windows without a fault or a ceremony's downloads. A handoff needs about 108 core-s on each host, half of it in the tunnel and the kernel, and only `q` members can do that work.
+
+## Other rows
+
+One run each, on hosts of 8 cores. For the four untraced runs of 312f78d4 that [Performance](../../docs/performance.md#on-24-hosts) lists, only the clients' records were fetched, so P4, `run` and the stolen time are unknown.
+
+| | commit | latency | handoff |
+| --- | --- | --- | --- |
+| 400 at 100 ms, traced | 84ea262d | 374 / 2,043 / 2,650; the peak was at the epoch's end | 88 s |
+| 1,000 at 200 ms, traced | 37471428 | [270 s behind](../bugs/new-saturation-outlasts-its-queue.md) | 549 s |
+| the same | 312f78d4 | 498 / 1,584 / 2,334 | 438 s; endorsements at 353 / 404 / 460 s |
+
+The last had no peak at the last endorsements. Its slowest 1% spent 1,288 of 1,605 ms in transit.
+
+## The fault scenarios
+
+400 members on 24 hosts of 4 cores, in one site, once each, with unchanged limits.
+
+| commit | passed, with the worst window's p99 in ms | failed |
+| --- | --- | --- |
+| 37471428 | `bad-partials` 316, `baseline` 139, `below-quorum` 364, `collector-kills` 205, `disk-faults` 396, `fork-backlog-burst` 1,132, `forks` 396, `partitions` 351, `power-loss` 96, `relay-restarts` 502, `wiped-disks` 1,715 | `targeted-pauses`: P6, with 2,686 |
+| 312f78d4 | `cheating-dealers` 551, `complaint-storm` 567, `dishonest-handoff` 572, `exact-quorum` 826, `handoff-crash-points` 674, `handoff-kills` 547, `rolled-back-disks` 682, `targeted-pauses` 1,672 | `absent-members` and `false-accusers`: P8, since a handoff missed its lead of 40 s |
+
+`absence-and-disk-loss`, `oversized-chunks`, `resizing` and `turnover` did not run. The maxima of `targeted-pauses` are multiples of a subscriber's 1.2 s timeout, on one paused server after another.
+
+**Mistakes in the method.** Two fetches exceeded their share of the limit, and lost records. The first series of scenarios, on 68e770c7, therefore has only the validators' traces.
