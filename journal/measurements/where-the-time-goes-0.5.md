@@ -14,6 +14,7 @@ Each was written before its cluster started.
 7. **Which of the 23 fault scenarios pass with 400 members on 24 unselected hosts of 4 cores, and does the burst at the last endorsements of 1,000 remain?** Five deployments.
 8. **Does a saturation that ends prevent the collapse at 1,000, and which scenarios with a handoff pass?** Four deployments.
 9. **Does the main job meet its target in three runs that alternate with 0.4.0, and what do 400 members at 100 ms take?** Three deployments of 4-core hosts, each with both versions, and one of 8-core hosts.
+10. **Why do `absent-members` and `false-accusers` miss their lead, do the three other large scenarios pass, and does any mass fault inside a handoff or a drain leave 400 members behind for good?** Four deployments.
 
 ## Method
 
