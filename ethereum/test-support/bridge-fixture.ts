@@ -76,6 +76,7 @@ export async function createBridgeFixture(scope: Scope, firstHeight = 1) {
   async function deployGateways(options: Options = {}): Promise<Record<string, Address>> {
     const deployment = new ServiceProcess(scope, "deploy-gateways", {
       ...commonOptions,
+      confirmations: 0,
       ...options,
     });
     assert.equal(await deployment.waitForExitCode(), 0, deployment.output);

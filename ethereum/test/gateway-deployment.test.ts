@@ -8,18 +8,22 @@ import { TestChain } from "../../clients/test-support/test-chain.ts";
 import { type Anvil, FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
 import { createFalseReply } from "../test-support/false-replies.ts";
 import {
+  createErrorReply,
   FAULTS,
   forwardRequest,
   listTransactions,
   type Provider,
   startProvider,
 } from "../test-support/provider.ts";
-import { ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
+import { type Options, ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
 
-/** anvil's `finalized` tag trails its head by 64 blocks, so it starts at the genesis block. */
-async function createFixture(context: TestContext) {
+/** anvil's `finalized` tag trails its head by two epochs, so it starts at the genesis block. */
+async function createFixture(context: TestContext, epochLength = 4) {
   const startChain = async (chainId: number) => {
-    const anvil = await startAnvil(context, { "chain-id": chainId });
+    const anvil = await startAnvil(context, {
+      "chain-id": chainId,
+      "slots-in-an-epoch": epochLength,
+    });
     const id = await anvil.client.snapshot();
     return {
       ...anvil,
@@ -28,12 +32,13 @@ async function createFixture(context: TestContext) {
     };
   };
   const [source, destination] = await Promise.all([startChain(31_337), startChain(31_338)]);
-  const startDeployment = () =>
+  const startDeployment = (options: Options = {}) =>
     new ServiceProcess(context, "deploy-gateways", {
       anchor: writeTemporaryFile(context, JSON.stringify(new TestChain(2).anchor)),
       "source-rpc-url": source.provider.url,
       "rpc-url": destination.provider.url,
       "private-key-file": writeTemporaryFile(context, FUNDED_KEY),
+      ...options,
     });
   return { source, destination, startDeployment };
 }
@@ -77,7 +82,7 @@ test("resends the light client's creation that a reorganization drops", async (c
     await destination.client.mine({ blocks: 2 });
   });
   await assertContracts(startDeployment(), source, destination);
-  assert.ok(listTransactions(destination.provider).every(({ to }) => !to));
+  assert.ok(listTransactions(destination.provider).every(({ to, nonce = 0 }) => !to || nonce >= 2));
 });
 
 test("resends the source's gateway that is dropped while the destination's is pending", async (context) => {
@@ -91,13 +96,16 @@ test("waits for finality, and resends the creations that are dropped until then"
   const { client, provider } = destination;
   await client.mine({ blocks: 65 });
   const id = await client.snapshot();
+  // The chain gets no block from the command, so only this test can finalize one.
+  provider.behavior = (exchange) => {
+    const { method, params } = exchange.request;
+    const isTransfer = method === "eth_estimateGas" && Object(params?.[0]).to;
+    return (isTransfer ? FAULTS.indexingError : forwardRequest)(exchange);
+  };
   const deployment = startDeployment();
   const hasCreations = async () =>
     (await client.getTransactionCount({ address: privateKeyToAddress(FUNDED_KEY) })) === 2;
-  await waitUntil(
-    "two reads of the tag",
-    () => provider.requests.filter(({ params }) => params?.[0] === "finalized").length >= 2,
-  );
+  await deployment.waitForOutput(/(retrying)/);
   await client.revert({ id });
   await client.mine({ blocks: 3 });
   await waitUntil("both creations", hasCreations);
@@ -107,8 +115,15 @@ test("waits for finality, and resends the creations that are dropped until then"
     return deployment.standardOutput !== "";
   });
   await assertContracts(deployment, source, destination);
-  assert.match(deployment.output, /warning: chain 31337/);
-  assert.doesNotMatch(deployment.output, /warning: chain 31338/);
+});
+
+test("resends the creations that are dropped below its empty transfers", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  interceptTransaction(destination.provider, 5, async () => {
+    await destination.dropBlocks();
+    await destination.client.mine({ blocks: 6 });
+  });
+  await assertContracts(startDeployment(), source, destination);
 });
 
 test("outlasts an outage of the server while it waits for finality", async (context) => {
@@ -116,27 +131,71 @@ test("outlasts an outage of the server while it waits for finality", async (cont
   const { client, provider } = destination;
   await client.mine({ blocks: 65 });
   const deployment = startDeployment();
-  const countTagReads = () =>
-    provider.requests.filter(({ params }) => params?.[0] === "finalized").length;
-  await waitUntil("two reads of the tag", () => countTagReads() >= 2);
+  await deployment.waitForOutput(/(waiting for the finality)/);
   // More than the ten attempts of a creation, each of which has four requests.
   let failureCount = 0;
   provider.behavior = (exchange) =>
     (++failureCount <= 45 ? FAULTS.htmlWithStatus502 : forwardRequest)(exchange);
   await client.mine({ blocks: 65 });
   await assertContracts(deployment, source, destination);
-  assert.doesNotMatch(deployment.output, /warning: chain 31338/);
 });
 
-test("prints no contract that a chain without a finalized block then drops", {
-  todo: "expected to fail: nothing tells when such a chain's block is final",
-}, async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+test("prints only finalized contracts of chains that mine on demand", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context, 32);
   const deployment = startDeployment();
   await deployment.waitForExitCode();
-  await destination.dropBlocks();
+  // Each creation has a block of its own.
+  for (const [{ client }, creationHeight] of [
+    [source, 1n],
+    [destination, 2n],
+  ] as const)
+    assert.equal((await client.getBlock({ blockTag: "finalized" })).number, creationHeight);
   await assertContracts(deployment, source, destination);
 });
+
+test("pays for few empty transfers on a chain that mines on a schedule", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context, 32);
+  await destination.client.setIntervalMining({ interval: 1 });
+  const deployment = startDeployment({ confirmations: 12 });
+  await assertContracts(deployment, source, destination);
+  const transfers = listTransactions(destination.provider).filter(({ to }) => to);
+  assert.ok(transfers.length < 6, `${transfers.length} transfers`);
+});
+
+for (const [cause, prepareChain] of [
+  [
+    "has no finalized tag",
+    ({ provider }: { provider: Provider }) => {
+      const refuseTag = createErrorReply(-39001, "unknown block");
+      provider.behavior = (exchange) =>
+        (exchange.request.params?.[0] === "finalized" ? refuseTag : forwardRequest)(exchange);
+    },
+  ],
+  [
+    "keeps its finalized tag at the genesis block",
+    ({ provider, client }: Anvil & { provider: Provider }) => {
+      provider.behavior = (exchange) => {
+        const { params } = exchange.request;
+        if (params?.[0] === "finalized") Object.assign(params, ["earliest"]);
+        return forwardRequest(exchange);
+      };
+      return client.mine({ blocks: 256 });
+    },
+  ],
+] as const) {
+  test(`deploys nothing on a chain that ${cause}, unless it has --confirmations`, async (context) => {
+    const { source, destination, startDeployment } = await createFixture(context);
+    await prepareChain(destination);
+    const startHeight = await destination.client.getBlockNumber();
+    const refused = startDeployment();
+    assert.equal(await refused.waitForExitCode(), 1);
+    assert.match(refused.output, /chain 31338 has no finalized block.*--confirmations/);
+    for (const { provider } of [source, destination])
+      assert.deepEqual(listTransactions(provider), []);
+    await assertContracts(startDeployment({ confirmations: 5 }), source, destination);
+    assert.equal(await destination.client.getBlockNumber(), startHeight + 2n + 5n);
+  });
+}
 
 test("fails if another transaction takes the nonce of a dropped creation", async (context) => {
   const { source, destination, startDeployment } = await createFixture(context);

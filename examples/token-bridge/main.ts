@@ -27,7 +27,8 @@ async function runExample(scope: Scope): Promise<void> {
     "rpc-url": destination.url,
     "private-key-file": writeTemporaryFile(scope, FUNDED_KEY),
   };
-  const deployment = new ServiceProcess(scope, "deploy-gateways", options);
+  // These local chains never reorganize.
+  const deployment = new ServiceProcess(scope, "deploy-gateways", { ...options, confirmations: 0 });
   if ((await deployment.waitForExitCode()) !== 0) throw new Error(deployment.output);
   const gateways = JSON.parse(deployment.standardOutput);
   const [sourceToken, token] = await deployTokens(

@@ -39,6 +39,7 @@ interface DestinationOptions extends RpcOptions {
 interface GatewayOptions extends DestinationOptions {
   readonly sourceRpcUrl: Endpoint;
   readonly destinationAnchor?: TrustAnchor;
+  readonly confirmations?: number;
 }
 
 type RelayerCommandOptions = DestinationOptions &
@@ -60,10 +61,16 @@ export function addDeployCommand(program: Command): void {
       "the trust anchor of the chain of --rpc-url; with it, messages go both ways",
       readAnchorFile,
     )
+    .option(
+      "--confirmations <BLOCKS>",
+      "on a chain without a finalized block, how many successors make a block final",
+      createIntegerParser(0, 1_000_000),
+    )
     .action(async (options: GatewayOptions) => {
       const addresses = await deployGateways(
         { ...connectChain(options.sourceRpcUrl, options), anchor: options.anchor },
         { ...connectChain(options.rpcUrl, options), anchor: options.destinationAnchor },
+        options.confirmations,
       );
       console.log(JSON.stringify(addresses).toLowerCase());
     });

@@ -16,6 +16,7 @@ import {
   withRetry,
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
+import { type Finality, MAX_FINALITY_DEPTH } from "./finality.ts";
 import {
   type AccountState,
   type Call,
@@ -25,11 +26,7 @@ import {
 
 const RETRY_COUNT = 9;
 const RETRY_DELAY_MS = 500;
-/** About 15 minutes of refused requests. A failure after the creations would waste their fees. */
-const FINALITY_RETRY_COUNT = 600;
 const FINALITY_POLL_INTERVAL_MS = 1000;
-/** A chain without a new block for this long, three of Ethereum's slots, mines only on demand. */
-const IDLE_TIMEOUT_MS = 36_000;
 
 export interface Chain {
   readonly rpc: PublicClient;
@@ -49,6 +46,8 @@ export class Deployment {
   readonly #creations: Creation[] = [];
   /** The last state that had every contract. */
   #completeState: AccountState | undefined;
+  /** How long the last transaction took. A chain that mines on a schedule adds a block within twice that. */
+  #inclusionTimeMs = 0;
 
   constructor(chain: Chain) {
     this.#chain = chain;
@@ -63,12 +62,14 @@ export class Deployment {
   async deployContract(data: Hex): Promise<Address> {
     const creation: Creation = { data, candidateNonces: new Set() };
     this.#creations.push(creation);
-    await this.completeCreations();
+    const startTimeMs = performance.now();
+    await this.#completeCreations();
+    this.#inclusionTimeMs = performance.now() - startTimeMs;
     return this.#computeAddress(creation.nonce as number);
   }
 
   /** Returns once one block has every contract of this deployment, at its address. */
-  async completeCreations(): Promise<void> {
+  async #completeCreations(): Promise<void> {
     let isComplete = false;
     const applyCreation = () =>
       this.#chain.sender.applyOperation(async (state) => {
@@ -98,31 +99,47 @@ export class Deployment {
   }
 
   /**
-   * Resends dropped creations until a finalized block has every contract. Returns false if the chain
-   * finalizes none by itself: it has no `finalized` block after its genesis, or mines only on demand.
+   * Resends dropped creations until a final block has every contract. A chain that mines only on
+   * demand gets up to `MAX_FINALITY_DEPTH` empty transfers, since it finalizes nothing without blocks.
    */
-  async waitForFinality(): Promise<boolean> {
-    const { rpc } = this.#chain;
-    const readHeight = async (
-      blockTag: "latest" | "finalized",
-      retryCount?: number,
-    ): Promise<bigint> => (await retryRead(() => rpc.getBlock({ blockTag }), retryCount)).number;
-    // Nodes agree on no error for a missing tag.
-    if ((await readHeight("finalized", RETRY_COUNT).catch(() => 0n)) === 0n) return false;
-    for (let [lastHeight, lastBlockMs] = [-1n, 0]; ;) {
-      const finalizedHeight = await readHeight("finalized");
-      const latestHeight = await readHeight("latest");
+  async waitForFinality(finality: Finality): Promise<void> {
+    let [lastHeight, lastBlockMs, transferCount] = [-1n, 0, 0n];
+    for (;;) {
+      const { latestHeight, finalHeight } = await finality.readHeights();
       const { blockNumber, block } = this.#completeState as AccountState;
       const isCanonical =
         latestHeight >= blockNumber &&
-        (await retryRead(() => rpc.getBlock({ blockNumber }))).hash === block.blockHash;
-      if (!isCanonical) await this.completeCreations();
-      else if (finalizedHeight >= blockNumber) return true;
+        (await finality.readBlockHash(blockNumber)) === block.blockHash;
+      if (!isCanonical) await this.#completeCreations();
+      else if (finalHeight >= blockNumber) return;
       if (latestHeight !== lastHeight)
         [lastHeight, lastBlockMs] = [latestHeight, performance.now()];
-      else if (performance.now() - lastBlockMs > IDLE_TIMEOUT_MS) return false;
-      await setTimeout(FINALITY_POLL_INTERVAL_MS);
+      const idleDelayMs = lastBlockMs + 2 * this.#inclusionTimeMs - performance.now();
+      if (transferCount === MAX_FINALITY_DEPTH || idleDelayMs > FINALITY_POLL_INTERVAL_MS)
+        await setTimeout(FINALITY_POLL_INTERVAL_MS);
+      else {
+        await setTimeout(Math.max(idleDelayMs, 0));
+        if (await this.#requestBlock(latestHeight)) transferCount++;
+      }
     }
+  }
+
+  /** Sends an empty transfer if the head is still at `idleHeight`, and returns whether one was needed. */
+  async #requestBlock(idleHeight: bigint): Promise<boolean> {
+    const { sender } = this.#chain;
+    const startTimeMs = performance.now();
+    let isNeeded = false;
+    await sender
+      .applyOperation(async ({ blockNumber, nonce }) => {
+        // A lower nonce is that of a dropped creation.
+        const { nonce: minNonce } = this.#completeState as AccountState;
+        if (blockNumber !== idleHeight || nonce < minNonce) return undefined;
+        isNeeded = true;
+        return { to: sender.address, data: "0x", isResend: true };
+      })
+      .catch((error: unknown) => console.error(`retrying: ${describeError(error)}`));
+    if (isNeeded) this.#inclusionTimeMs = performance.now() - startTimeMs;
+    return isNeeded;
   }
 
   async #findMissingCreation(state: AccountState): Promise<Call | undefined> {
@@ -171,11 +188,4 @@ export class Deployment {
   #computeAddress(nonce: number): Address {
     return getContractAddress({ from: this.#chain.sender.address, nonce: BigInt(nonce) });
   }
-}
-
-function retryRead<Value>(
-  read: () => Promise<Value>,
-  retryCount = FINALITY_RETRY_COUNT,
-): Promise<Value> {
-  return withRetry(read, { retryCount, delay: RETRY_DELAY_MS });
 }

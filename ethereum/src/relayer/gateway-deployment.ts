@@ -1,9 +1,10 @@
-/** Deploys two gateways that name each other. */
+/** Deploys two gateways that name each other, and returns their addresses only once both are final. */
 import type { TrustAnchor } from "pelagic-client";
 import { PelagicGateway } from "pelagic-contracts";
 import { type Address, encodeDeployData, getContractAddress, zeroAddress } from "viem";
 import { readConfirmed } from "../rpc.ts";
 import { type Chain, Deployment } from "./deployment.ts";
+import { Finality } from "./finality.ts";
 
 /** `anchor` is that of this chain, if Pelagic certifies it. Only such a chain can send. */
 export interface GatewayChain extends Chain {
@@ -13,6 +14,7 @@ export interface GatewayChain extends Chain {
 export async function deployGateways(
   source: GatewayChain,
   destination: GatewayChain,
+  confirmationCount: number | undefined,
 ): Promise<Record<string, Address>> {
   const [sourceId, destinationId] = await Promise.all([
     readConfirmed("the source's chain id", () => source.rpc.getChainId()),
@@ -20,6 +22,10 @@ export async function deployGateways(
   ]);
   if (sourceId === destinationId)
     throw new Error(`--source-rpc-url and --rpc-url both serve chain ${sourceId}`);
+  const [sourceFinality, destinationFinality] = await Promise.all([
+    Finality.detect(source.rpc, sourceId, confirmationCount),
+    Finality.detect(destination.rpc, destinationId, confirmationCount),
+  ]);
   const [sourceDeployment, destinationDeployment] = [
     new Deployment(source),
     new Deployment(destination),
@@ -60,20 +66,9 @@ export async function deployGateways(
     ...(destination.anchor && { source_light_client: sourceClient }),
   };
   console.error(`waiting for the finality of ${JSON.stringify(addresses).toLowerCase()}`);
-  const deployments = [
-    [sourceId, sourceDeployment],
-    [destinationId, destinationDeployment],
-  ] as const;
-  const finalities = await Promise.all(
-    deployments.map(([, deployment]) => deployment.waitForFinality()),
-  );
-  for (const [index, [chainId, deployment]] of deployments.entries()) {
-    if (finalities[index]) continue;
-    // It may have reorganized during the other chain's deployment.
-    await deployment.completeCreations();
-    console.error(
-      `warning: chain ${chainId} reports no finalized block with its contracts, so a reorganization can still remove them`,
-    );
-  }
+  await Promise.all([
+    sourceDeployment.waitForFinality(sourceFinality),
+    destinationDeployment.waitForFinality(destinationFinality),
+  ]);
   return addresses;
 }
