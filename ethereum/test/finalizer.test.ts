@@ -14,14 +14,17 @@ import { CertifiedBlocks } from "../src/engine/certified-blocks.ts";
 import { EngineClient, type ForkChoice } from "../src/engine/engine-client.ts";
 import { Finalizer } from "../src/engine/finalizer.ts";
 import { EngineProxy } from "../src/engine/proxy.ts";
+import { TOKEN_LIFETIME_MS } from "../src/engine/update-channel.ts";
 import { Service } from "../src/service.ts";
 import { ConsensusClient } from "../test-support/engine-node.ts";
 import { createFalseReply, FALSIFICATION_COUNT } from "../test-support/false-replies.ts";
 import { computeBlockHash } from "../test-support/mock-chain.ts";
 import {
+  type Behavior,
   createErrorReply,
   FAULTS,
   forwardRequest,
+  type Provider,
   type RpcRequest,
   startProvider,
 } from "../test-support/provider.ts";
@@ -93,21 +96,37 @@ async function createFixture(context: TestContext, certifiedHeight: number) {
   const certificates = new CertifiedBlocks(async () => relay as unknown as PelagicClient);
   await certificates.ensureFollowing();
   await waitUntil("a certificate", () => certificates.getNewest());
-  const engine = new EngineClient(new Endpoint(provider.url), SECRET);
-  const finalizer = new Finalizer(engine, certificates, true);
-  const service = new Service("test");
-  service.logger.level = "silent";
-  const server = await new EngineProxy(engine, finalizer, service).startListening({
-    host: "127.0.0.1",
-    port: 0,
-  });
-  context.after(() => server.close().closeAllConnections());
-  const client = new ConsensusClient(
-    `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
-    SECRET,
-  );
-  return { node, provider, relay, finalizer, client };
+  const startProxy = async () => {
+    const engine = new EngineClient(new Endpoint(provider.url), SECRET);
+    const finalizer = new Finalizer(engine, certificates, true);
+    const service = new Service("test");
+    service.logger.level = "silent";
+    const server = await new EngineProxy(engine, finalizer, service).startListening({
+      host: "127.0.0.1",
+      port: 0,
+    });
+    context.after(() => server.close().closeAllConnections());
+    const client = new ConsensusClient(
+      `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+      SECRET,
+    );
+    return { engine, finalizer, client };
+  };
+  return { node, provider, relay, startProxy, ...(await startProxy()) };
 }
+
+/** Answers the next update with `fault`. The result passes that update on to the node. */
+function withholdUpdate(provider: Provider, fault: Behavior): () => Promise<unknown> {
+  let deliverUpdate: () => Promise<unknown> = assert.fail;
+  provider.behavior = (exchange) => {
+    if (!isUpdate(exchange.request)) return forwardRequest(exchange);
+    [provider.behavior, deliverUpdate] = [forwardRequest, exchange.callBackend];
+    return fault(exchange);
+  };
+  return () => deliverUpdate();
+}
+
+const breakConnection: Behavior = ({ response }) => response.destroy();
 
 test("checks and finalizes each head of a node that lags, without a request per update", async (context) => {
   const { node, relay, client } = await createFixture(context, 100);
@@ -203,6 +222,75 @@ test("lets no update overtake one that the node applies after the timeout", asyn
   await Promise.all([lateUpdate, nextUpdate]);
   await waitUntil("three updates", () => node.updates.length === 3);
   assert.deepEqual([node.tags.latest, outcome], [getHash(6), "engine_failed"]);
+});
+
+for (const [name, fault] of [
+  ["a broken connection", breakConnection],
+  ["an HTTP proxy's 502", FAULTS.htmlWithStatus502],
+  ["Geth's timeout", createErrorReply(-32002, "request timed out")],
+] as const) {
+  test(`lets no update overtake one that the node applies after ${name}`, async (context) => {
+    const { node, provider, client } = await createFixture(context, 8);
+    await client.setHead(getHash(4));
+    const deliverUpdate = withholdUpdate(provider, fault);
+    await assert.rejects(client.setHead(getHash(5)));
+    await client.setHead(getHash(6)).catch(({ message }) => assert.match(message, /still apply/));
+    await deliverUpdate();
+    await client.setHead(getHash(7));
+    const heads = node.updates.map(({ headBlockHash }) => headBlockHash);
+    assert.deepEqual(
+      heads,
+      [4, 5, 5, 7].map((height) => getHash(height)),
+    );
+  });
+}
+
+test("lets no update overtake an own one whose connection has broken", async (context) => {
+  const { node, provider, finalizer, client } = await createFixture(context, 3);
+  await client.setHead(getHash(4));
+  node.tags.finalized = getHash(2);
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(finalizer.advanceFinality(), { code: "engine_failed" });
+  await assert.rejects(client.setHead(getHash(5)), /still apply/);
+  assert.equal(node.updates.length, 1);
+});
+
+test("continues once the token of a lost update has expired", async (context) => {
+  const { node, provider, client } = await createFixture(context, 3);
+  await client.setHead(getHash(4));
+  // The node already has this fork choice, so its state does not show the update's arrival.
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(4)));
+  await assert.rejects(client.setHead(getHash(5)), /still apply/);
+  const getTime = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => getTime() + TOKEN_LIFETIME_MS);
+  await client.setHead(getHash(5));
+  assert.equal(node.tags.latest, getHash(5));
+});
+
+test("continues at once after the restart of a node that has lost an update", async (context) => {
+  const { node, provider, engine, client } = await createFixture(context, 3);
+  await client.setHead(getHash(4));
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(5)));
+  const refusal = Object.assign(new Error("connect"), { code: "ECONNREFUSED" });
+  const { mock } = context.mock.method(engine, "sendRequest", () => Promise.reject(refusal));
+  await assert.rejects(client.setHead(getHash(6)));
+  mock.restore();
+  await client.setHead(getHash(6));
+  assert.equal(node.tags.latest, getHash(6));
+});
+
+test("lets no update overtake one of an earlier process", {
+  todo: "expected to fail: the proxy stores nothing, so it knows no update from before its start",
+}, async (context) => {
+  const { node, provider, client, startProxy } = await createFixture(context, 3);
+  const deliverUpdate = withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(4)));
+  await (await startProxy()).client.setHead(getHash(5)).catch(() => undefined);
+  await deliverUpdate();
+  const heads = node.updates.map(({ headBlockHash }) => headBlockHash);
+  assert.deepEqual(heads, heads.toSorted());
 });
 
 test("lowers no tag, and recovers, after any one false reply", async (context) => {

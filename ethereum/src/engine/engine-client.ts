@@ -6,12 +6,15 @@ import {
   createPublicClient,
   type Hash,
   http,
-  type PublicClient,
   RpcRequestError,
+  zeroHash,
 } from "viem";
 import { Chain, type Header } from "../adapter/chain.ts";
 import type { Endpoint } from "../endpoint.ts";
 import { Problem } from "../problem.ts";
+import { type ForkChoice, UpdateChannel } from "./update-channel.ts";
+
+export type { ForkChoice };
 
 /** The Engine API's timeout of `engine_forkchoiceUpdated`. */
 export const ENGINE_TIMEOUT_MS = 8000;
@@ -20,27 +23,21 @@ export const ENGINE_TIMEOUT_MS = 8000;
 const UNKNOWN_BLOCK_CODE = -39001;
 const ABSENCE_PATTERN = /(block|header) not found|unknown block|tag not supported on pre-merge/i;
 
-export interface ForkChoice {
-  readonly headBlockHash: Hash;
-  readonly safeBlockHash: Hash;
-  readonly finalizedBlockHash: Hash;
-}
-
-export interface ForkChoiceResult {
-  readonly payloadStatus?: { readonly status?: string };
-}
-
 export class EngineClient {
   /** It repeats no request, since a consensus client may be waiting. */
   readonly chain: Chain;
+  readonly updates = new UpdateChannel(this);
   readonly #endpoint: Endpoint;
   readonly #secret: Uint8Array;
-  readonly #updateClient: PublicClient;
 
   constructor(endpoint: Endpoint, secret: Uint8Array) {
     [this.#endpoint, this.#secret] = [endpoint, secret];
-    this.#updateClient = this.#createClient(0);
-    this.chain = new Chain(this.#createClient(ENGINE_TIMEOUT_MS));
+    const transport = http(endpoint.origin, {
+      fetchFn: (_url, init) => this.sendRequest(init?.body ?? "", init?.signal),
+      retryCount: 0,
+      timeout: ENGINE_TIMEOUT_MS,
+    });
+    this.chain = new Chain(createPublicClient({ transport, cacheTime: 0 }));
   }
 
   /** Returns undefined if the node answers that it has no block with `tag`. */
@@ -55,25 +52,20 @@ export class EngineClient {
     return (await readBlock()) ?? readBlock();
   }
 
-  /**
-   * Without payload attributes, version 3 of the method applies to every fork. It has no timeout,
-   * since the node could still apply the update after one.
-   */
-  async updateForkChoice(choice: ForkChoice): Promise<void> {
-    const request = { method: "engine_forkchoiceUpdatedV3", params: [choice, null] };
-    const result: ForkChoiceResult | null = await this.#updateClient.request(request as never);
-    if (result?.payloadStatus?.status === "VALID") return;
-    throw new Problem("engine_failed", `${request.method} returned ${JSON.stringify(result)}`);
+  async hasForkChoice({ headBlockHash, finalizedBlockHash }: ForkChoice): Promise<boolean> {
+    const [head, finalized] = await Promise.all([
+      this.chain.getHead(0),
+      this.getTaggedBlock("finalized"),
+    ]);
+    return (
+      formatHash(head) === headBlockHash.toLowerCase() &&
+      formatHash(finalized) === finalizedBlockHash
+    );
   }
 
-  /** A `timeoutMs` of 0 sets none. */
-  #createClient(timeoutMs: number): PublicClient {
-    const transport = http(this.#endpoint.origin, {
-      fetchFn: (_url, init) => this.sendRequest(init?.body ?? "", init?.signal),
-      retryCount: 0,
-      timeout: timeoutMs,
-    });
-    return createPublicClient({ transport, cacheTime: 0 });
+  async updateForkChoice(choice: ForkChoice): Promise<void> {
+    const { isValid, content } = await this.updates.sendUpdate(choice);
+    if (!isValid) throw new Problem("engine_failed", `an update returned ${content}`);
   }
 
   /** Posts the JSON-RPC request `body` with a new token. */
@@ -91,6 +83,11 @@ export class EngineClient {
     const options = { algorithms: ["HS256"], maxTokenAge: 0.001, clockTolerance: 60 };
     await jwtVerify(header.replace(/^bearer /i, ""), this.#secret, options);
   }
+}
+
+/** The zero hash leaves a tag unset. */
+export function formatHash(block: Pick<Header, "block_hash"> | undefined): Hash {
+  return block ? `0x${block.block_hash}` : zeroHash;
 }
 
 /** Returns undefined if `error` says that the node lacks a block, and else throws it. */

@@ -8,11 +8,12 @@
  * Invariants:
  * - An own update names the head that the node has, so it moves none.
  * - The lock is held until the node has answered an update, however late, so none overtakes another.
+ *   If the answer is lost, none is sent while the node may still apply that update.
  * - `finalized` only rises, and only to a certified ancestor of the head.
  * - A consensus client's head that is known to contradict a certificate does not reach the node.
  */
 import pLimit from "p-limit";
-import { type Hash, withTimeout, zeroHash } from "viem";
+import { withTimeout, zeroHash } from "viem";
 import type { Header } from "../adapter/chain.ts";
 import { createDivergenceProblem } from "../adapter/divergence.ts";
 import { Problem } from "../problem.ts";
@@ -22,9 +23,10 @@ import {
   ENGINE_TIMEOUT_MS,
   type EngineClient,
   type ForkChoice,
-  type ForkChoiceResult,
+  formatHash,
   ignoreAbsence,
 } from "./engine-client.ts";
+import type { UpdateReply } from "./update-channel.ts";
 
 export type CertificateSource = Pick<CertifiedBlocks, "findHighest">;
 
@@ -58,7 +60,11 @@ export class Finalizer {
 
   async #advanceToCertificate(): Promise<FinalityStatus> {
     const engine = this.#engine;
-    const lastUpdate = await this.#runWithTimeout(async () => this.#lastUpdate);
+    const lastUpdate = await this.#runWithTimeout(async () => {
+      // Without the proxy, a copy of an earlier update would undo the consensus client's later ones.
+      if (this.#hasProxy) await engine.updates.settleUpdate();
+      return this.#lastUpdate;
+    });
     const [head, safe, finalized] = await Promise.all([
       engine.chain.getHead(0),
       engine.getTaggedBlock("safe"),
@@ -125,24 +131,27 @@ export class Finalizer {
   }
 
   /**
-   * Passes a consensus client's `requested` fork choice to `sendUpdate`, with the certified block as
-   * `finalized`. Returns false instead if its head is an ancestor of the finalized block, which the
-   * Engine API lets a node ignore. Throws `chain_diverged` if the head is on another branch, and
-   * `no_certificates` if its height is certified and no relay gives that certificate.
+   * Sends a consensus client's `requested` fork choice, with the certified block as `finalized`, in the
+   * body from `formatBody`. Returns undefined instead if its head is an ancestor of the finalized block,
+   * which the Engine API lets a node ignore. Throws `chain_diverged` if the head is on another branch,
+   * and `no_certificates` if its height is certified and no relay gives that certificate.
    */
   relayUpdate(
     requested: ForkChoice,
-    sendUpdate: (choice: ForkChoice) => Promise<ForkChoiceResult | undefined>,
-  ): Promise<boolean> {
+    formatBody: (choice: ForkChoice) => string,
+  ): Promise<UpdateReply | undefined> {
+    const { updates } = this.#engine;
     return this.#runExclusively(async () => {
+      await updates.settleUpdate();
       const choice = await this.#engine.chain.runWithRecheck(() =>
         this.#amendForkChoice(requested),
       );
-      if (choice === undefined) return false;
+      if (choice === undefined) return undefined;
       const update = { headHash: choice.headBlockHash.slice(2).toLowerCase(), isValid: false };
       this.#lastUpdate = update;
-      update.isValid = (await sendUpdate(choice))?.payloadStatus?.status === "VALID";
-      return true;
+      const reply = await updates.sendUpdate(choice, formatBody(choice));
+      update.isValid = reply.isValid;
+      return reply;
     });
   }
 
@@ -204,9 +213,4 @@ export class Finalizer {
       finalizedBlockHash: formatHash(final),
     };
   }
-}
-
-/** The zero hash leaves a tag unset. */
-function formatHash(block: CertifiedBlock | undefined): Hash {
-  return block ? `0x${block.block_hash}` : zeroHash;
 }

@@ -97,12 +97,11 @@ export class EngineProxy {
         "params[0] is not a ForkchoiceStateV1",
       );
     }
-    const isSent = await this.#finalizer.relayUpdate(requested, async (choice) => {
-      const body = JSON.stringify({ ...call, params: [choice, ...otherParameters] });
-      // The lock must outlast the node's work, so no disconnection or timeout aborts this.
-      return Object(await this.#forwardRequest(body, reply));
-    });
-    if (!isSent) sendStatus(reply, call.id, "VALID", requested.headBlockHash);
+    const answer = await this.#finalizer.relayUpdate(requested, (choice) =>
+      JSON.stringify({ ...call, params: [choice, ...otherParameters] }),
+    );
+    if (answer) reply.status(answer.httpStatus).type("json").send(answer.content);
+    else sendStatus(reply, call.id, "VALID", requested.headBlockHash);
   }
 
   /** Some nodes serve a block by hash only once it is canonical, which is too late to check its ancestors. */
@@ -116,7 +115,7 @@ export class EngineProxy {
   }
 
   /** Sends the node's response as `reply`, and returns its `result`. */
-  async #forwardRequest(body: BodyInit, reply: Reply, signal?: AbortSignal): Promise<unknown> {
+  async #forwardRequest(body: BodyInit, reply: Reply, signal: AbortSignal): Promise<unknown> {
     const response = await this.#engine.sendRequest(body, signal);
     const content = Buffer.from(await response.arrayBuffer());
     reply.status(response.status).type("json").send(content);

@@ -1,0 +1,118 @@
+/**
+ * Sends fork choice updates, and tells when one without an answer can no longer be applied.
+ *
+ * Such an update is lost, on its way, or queued in the node. It is no longer on its way once the node
+ * shows its effect, refuses connections, or would refuse its token. The node runs updates in their
+ * order of arrival, so the answer to a copy then shows that it is no longer queued either.
+ */
+import type { Hash } from "viem";
+import { describeError, Problem } from "../problem.ts";
+
+/** A node accepts a token for 60 s, by a clock that can lag by another 60 s. */
+export const TOKEN_LIFETIME_MS = 120_000;
+/** An HTTP proxy sends these while the node may still get or run the request. */
+const GATEWAY_STATUSES = [502, 503, 504];
+/** Geth and Nethermind send these while they may still run the request. */
+const TIMEOUT_CODES = [-32002, -32016];
+
+export interface ForkChoice {
+  readonly headBlockHash: Hash;
+  readonly safeBlockHash: Hash;
+  readonly finalizedBlockHash: Hash;
+}
+
+export interface UpdateReply {
+  readonly httpStatus: number;
+  readonly content: string;
+  readonly isValid: boolean;
+}
+
+interface UpdateTarget {
+  sendRequest(body: string): Promise<Response>;
+  /** Returns whether the node has the head and the `finalized` block of `choice`. */
+  hasForkChoice(choice: ForkChoice): Promise<boolean>;
+}
+
+interface UnansweredUpdate {
+  readonly choice: ForkChoice;
+  /** Whether the node had another head or `finalized` block before. */
+  readonly hasVisibleEffect: boolean;
+  /** Until this time, the update can still reach the node. */
+  arrivalDeadlineMs: number;
+}
+
+/** Calls must not overlap. */
+export class UpdateChannel {
+  readonly #node: UpdateTarget;
+  /** The last update, if the node has applied it. */
+  #appliedChoice: ForkChoice | undefined;
+  #unanswered: UnansweredUpdate | undefined;
+
+  constructor(node: UpdateTarget) {
+    this.#node = node;
+  }
+
+  /** Posts `body`, which names `choice`. It has no timeout, and throws unless the node has ended the call. */
+  async sendUpdate(choice: ForkChoice, body = formatUpdate(choice)): Promise<UpdateReply> {
+    const previous = this.#appliedChoice;
+    this.#appliedChoice = undefined;
+    const arrivalDeadlineMs = performance.now() + TOKEN_LIFETIME_MS;
+    try {
+      const reply = await parseReply(await this.#node.sendRequest(body));
+      this.#unanswered = undefined;
+      if (reply.isValid) this.#appliedChoice = choice;
+      return reply;
+    } catch (error) {
+      const hasVisibleEffect = previous !== undefined && !isSameEffect(previous, choice);
+      if (!isConnectionRefusal(error))
+        this.#unanswered = { choice, hasVisibleEffect, arrivalDeadlineMs };
+      throw new Problem("engine_failed", `an update has no answer: ${describeError(error)}`);
+    }
+  }
+
+  /** Throws `engine_failed` while the node may still apply an earlier update. */
+  async settleUpdate(): Promise<void> {
+    const update = this.#unanswered;
+    if (update === undefined) return;
+    const hasChoice = await this.#node.hasForkChoice(update.choice).catch((error: unknown) => {
+      if (isConnectionRefusal(error)) update.arrivalDeadlineMs = 0;
+      throw error;
+    });
+    const remainingMs = Math.ceil(update.arrivalDeadlineMs - performance.now());
+    if (remainingMs > 0 && !(hasChoice && update.hasVisibleEffect)) {
+      throw new Problem(
+        "engine_failed",
+        `the update to head ${update.choice.headBlockHash} had no answer, and the node may still ` +
+          `apply it; later ones are refused for up to ${remainingMs} ms`,
+      );
+    }
+    await this.sendUpdate(update.choice);
+  }
+}
+
+/** Without payload attributes, version 3 of the method applies to every fork. */
+function formatUpdate(choice: ForkChoice): string {
+  const method = "engine_forkchoiceUpdatedV3";
+  return JSON.stringify({ jsonrpc: "2.0", id: 1, method, params: [choice, null] });
+}
+
+/** Throws if `response` does not show that the node has ended the call. */
+async function parseReply(response: Response): Promise<UpdateReply> {
+  const [httpStatus, content] = [response.status, await response.text()];
+  if (GATEWAY_STATUSES.includes(httpStatus)) throw new Error(`the HTTP status is ${httpStatus}`);
+  if (!response.ok) return { httpStatus, content, isValid: false };
+  const { result, error } = Object(JSON.parse(content));
+  if (TIMEOUT_CODES.includes(error?.code)) throw new Error(`the error code is ${error.code}`);
+  return { httpStatus, content, isValid: result?.payloadStatus?.status === "VALID" };
+}
+
+function isSameEffect(left: ForkChoice, right: ForkChoice): boolean {
+  return (["headBlockHash", "finalizedBlockHash"] as const).every(
+    (field) => BigInt(left[field]) === BigInt(right[field]),
+  );
+}
+
+function isConnectionRefusal(error: unknown): boolean {
+  const { code, cause } = Object(error);
+  return code === "ECONNREFUSED" || (cause !== undefined && isConnectionRefusal(cause));
+}
