@@ -8,12 +8,6 @@ import {GatewayPair} from "./GatewayPair.sol";
 /// @title The sending half of `PelagicGateway`
 /// @notice It accepts only messages that the remote gateway can decode and deliver.
 abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
-    /// @dev One storage slot.
-    struct SentMessage {
-        bytes27 contentHash;
-        uint40 height;
-    }
-
     uint256 public constant MAX_PAYLOAD_SIZE = 16_384;
     /// @notice The highest value of the attribute `minGasLimit(uint256)`.
     uint256 public constant MAX_GAS_LIMIT = 5_000_000;
@@ -22,8 +16,10 @@ abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
 
     /// @notice False if no gateway verifies this chain, so that a message would be lost.
     bool public immutable CAN_SEND;
-    uint64 public nextNonce = 1;
-    mapping(uint64 nonce => SentMessage message) private sentMessages;
+    /// @dev By nonce. Six share a storage slot.
+    uint40[] private sendHeights;
+    /// @dev Whole hashes: a sender chooses both messages of a collision.
+    mapping(uint64 nonce => bytes32 contentHash) private contentHashes;
 
     error SendingDisabled();
     error ValueNotSupported(uint256 value);
@@ -35,6 +31,8 @@ abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
 
     constructor(bool canSend) {
         CAN_SEND = canSend;
+        // No message has nonce 0.
+        sendHeights.push();
     }
 
     /// @inheritdoc IERC7786GatewaySource
@@ -56,12 +54,11 @@ abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
         }
         validateRecipient(recipient);
         validateAttributes(attributes);
-        uint64 nonce = nextNonce;
-        nextNonce = nonce + 1;
+        uint64 nonce = nextNonce();
+        sendHeights.push(uint40(block.number));
         sendId = computeOutgoingId(nonce);
         bytes memory sender = InteroperableAddress.formatEvmV1(block.chainid, msg.sender);
-        bytes27 contentHash = emitMessage(sendId, sender, recipient, payload, attributes);
-        sentMessages[nonce] = SentMessage(contentHash, uint40(block.number));
+        contentHashes[nonce] = emitMessage(sendId, sender, recipient, payload, attributes);
     }
 
     /// @notice Emits a sent message again; it is still delivered only once. A proof contains the
@@ -73,8 +70,8 @@ abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
         bytes calldata payload,
         bytes[] calldata attributes
     ) external {
-        bytes27 contentHash = emitMessage(sendId, sender, recipient, payload, attributes);
-        if (contentHash != sentMessages[getNonce(sendId)].contentHash) revert MessageNotSent(sendId);
+        bytes32 contentHash = emitMessage(sendId, sender, recipient, payload, attributes);
+        if (contentHash != contentHashes[getNonce(sendId)]) revert MessageNotSent(sendId);
     }
 
     /// @notice Returns the block number of each of `nonces`, or 0 if it is unused. With it, a
@@ -84,8 +81,12 @@ abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
     ) external view returns (uint64[] memory heights) {
         heights = new uint64[](nonces.length);
         for (uint256 index = 0; index < nonces.length; ++index) {
-            heights[index] = sentMessages[nonces[index]].height;
+            if (nonces[index] < sendHeights.length) heights[index] = sendHeights[nonces[index]];
         }
+    }
+
+    function nextNonce() public view returns (uint64) {
+        return uint64(sendHeights.length);
     }
 
     function emitMessage(
@@ -94,9 +95,9 @@ abstract contract GatewayOutbox is GatewayPair, IERC7786GatewaySource {
         bytes calldata recipient,
         bytes calldata payload,
         bytes[] calldata attributes
-    ) private returns (bytes27 contentHash) {
+    ) private returns (bytes32 contentHash) {
         emit MessageSent(sendId, sender, recipient, payload, 0, attributes);
-        return bytes27(keccak256(abi.encode(sendId, sender, recipient, payload, attributes)));
+        return keccak256(abi.encode(sendId, sender, recipient, payload, attributes));
     }
 
     function validateRecipient(bytes calldata recipient) private view {

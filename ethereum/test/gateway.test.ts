@@ -7,12 +7,15 @@ import {
   type Address,
   concat,
   decodeEventLog,
+  encodeAbiParameters,
   encodeFunctionData,
   getAddress,
   type Hash,
   type Hex,
   hexToBytes,
+  keccak256,
   pad,
+  parseAbiParameters,
   parseEventLogs,
   slice,
   toHex,
@@ -260,6 +263,36 @@ test("repeats only a message that it has sent, which is then delivered once", as
   await deliverMessage((await finalizeMessages())[0]);
   await deliverMessage(proof);
   assert.equal(await bridge.countReceipts(proof), 1n);
+});
+
+test("repeats no message whose hash differs from the stored one only in its last bit", async () => {
+  await sendMessage(PAYLOADS.accept);
+  const [{ log }] = await finalizeMessages();
+  const event = {
+    ...outbox,
+    ...log,
+    eventName: "MessageSent",
+    topics: log.topics as [Hash],
+  } as const;
+  const { sendId, sender, recipient, payload, attributes } =
+    decodeEventLog({ ...event, strict: true }).args ?? assert.fail();
+  const args = [sendId, sender, recipient, payload, attributes] as const;
+  const types = parseAbiParameters("bytes32, bytes, bytes, bytes, bytes[]");
+  const contentHash = keccak256(encodeAbiParameters(types, args));
+  // `contentHashes` is the contract's second variable.
+  const slot = keccak256(concat([pad(slice(sendId, 24)), pad("0x01")]));
+  const simulateRepeat = (value: Hash) =>
+    source.anvil.client.simulateContract({
+      ...outbox,
+      functionName: "repeatMessage",
+      args,
+      stateOverride: [{ address: outbox.address, stateDiff: [{ slot, value }] }],
+    });
+  await simulateRepeat(contentHash);
+  await assert.rejects(
+    simulateRepeat(toHex(BigInt(contentHash) ^ 1n, { size: 32 })),
+    /MessageNotSent/,
+  );
 });
 
 test("refuses to send what could not be delivered", async () => {
