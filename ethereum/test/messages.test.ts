@@ -200,14 +200,42 @@ test("replaces a corrupt budget file, and warns", (context) => {
   assert.equal(new Budget(20, () => file, assert.fail).computeAllowance(85n, 0), 5n);
 });
 
-test("keeps the budget across a restart if the state directory is unusable", {
-  todo: "expected to fail: the highest balance is only in memory",
-}, (context) => {
-  const file = join(writeTemporaryFile(context, ""), "budget.json");
-  const allowances = [100n, 85n].map((balance) =>
-    new Budget(20, () => file, String).computeAllowance(balance, 0),
-  );
-  assert.deepEqual(allowances, [20n, 5n]);
+test("spends at most its budget in any day of restarts if the state directory is unusable", (context) => {
+  const [file, hourMs] = [join(writeTemporaryFile(context, ""), "budget.json"), 3_600_000];
+  for (const restartHours of [1, 7, 30, 1000]) {
+    let budget = new Budget(20, () => file, String);
+    const balances = [1_000_000_000n];
+    for (let hour = 0; hour < 96; hour++) {
+      if (hour % restartHours === 0) budget = new Budget(20, () => file, String);
+      const balance = balances[hour] as bigint;
+      const allowance = budget.computeAllowance(balance, hour * hourMs);
+      // A flood starts just before the restart at hour 30, and takes all that is allowed.
+      const remainder = hour >= 29 && allowance > 0n ? balance - allowance : balance;
+      assert.ok(remainder * 100n >= (balances[Math.max(hour - 23, 0)] as bigint) * 80n);
+      balances.push(remainder);
+    }
+    if (restartHours > 1) assert.ok((balances[96] as bigint) < 850_000_000n);
+  }
+});
+
+test("sends nothing at a restart that its budget does not cover if the state directory is unusable", async (context) => {
+  await sendMessage(PAYLOADS.accept);
+  const proofs = await finalizeMessages();
+  await client.setBalance({ ...RELAYER, value: parseEther("0.01") });
+  await client.mine({ blocks: 1 });
+  const options = { "state-directory": join(writeTemporaryFile(context, ""), "state") };
+  const earlier = startRelayer(context, options);
+  assert.match(await earlier.waitForProblem("budget_exhausted"), /writable --state-directory/);
+  // The budget has grown above 0 by the third attempt.
+  const countReads = () =>
+    destinationProxy.requests.filter(({ method }) => method === "eth_maxPriorityFeePerGas").length;
+  await waitUntil("three attempts", () => countReads() >= 3);
+  await earlier.stopProcess("SIGKILL");
+  assert.deepEqual(listTransactions(destinationProxy), []);
+  await client.setBalance({ ...RELAYER, value: parseEther("10000") });
+  await client.mine({ blocks: 1 });
+  startRelayer(context, options);
+  await waitForDelivery(proofs);
 });
 
 test("delivers within its budget if the state directory is unusable", async (context) => {

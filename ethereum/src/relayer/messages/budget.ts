@@ -10,7 +10,10 @@ const RESOLUTION_MS = 60_000;
 /**
  * Lets the balance fall by `percent` of its highest value of the last day. It copies those values to
  * a file, since a restart must not renew the budget, and most nodes have no state of a day ago.
- * An unusable file stops no delivery: the values in memory still bound this process.
+ *
+ * A process that cannot write the file does not know what its predecessor has spent. Its budget
+ * starts empty, and grows by half of `percent` per day, up to that half. In any 24 hours, the first
+ * such process can thus spend one half, and all later ones together the other.
  */
 export class Budget {
   readonly #percent: bigint;
@@ -18,6 +21,8 @@ export class Budget {
   readonly #logWarning: (message: string) => void;
   /** The highest balance of each interval of `RESOLUTION_MS` since the Unix epoch. */
   #balances = new Map<number, bigint>();
+  readonly isStored: boolean;
+  #firstSample: { readonly balance: bigint; readonly timeMs: number } | undefined;
 
   /** `getFile` can throw, as for a user without a home directory. */
   constructor(percent: number, getFile: () => string, logWarning: (message: string) => void) {
@@ -29,8 +34,8 @@ export class Budget {
         ? JSON.parse(readFileSync(file, "utf8"))
         : [];
       this.#balances = new Map(entries.map(([interval, text]) => [interval, BigInt(text)]));
-      this.#storeBalances(file);
     });
+    this.isStored = this.#accessFile((file) => this.#storeBalances(file));
   }
 
   /** Records `balance` at the Unix time `timeMs`, and returns how much may be spent, which can be negative. */
@@ -45,7 +50,12 @@ export class Budget {
       this.#accessFile((file) => this.#storeBalances(file));
     }
     const highest = recent.map(([, sample]) => sample).reduce(getMaximum, balance);
-    return balance - (highest * (100n - this.#percent)) / 100n;
+    if (this.isStored) return balance - (highest * (100n - this.#percent)) / 100n;
+    this.#firstSample ??= { balance, timeMs };
+    const { balance: firstBalance, timeMs: startTimeMs } = this.#firstSample;
+    const uptimeMs = BigInt(Math.floor(timeMs - startTimeMs));
+    const accrued = (firstBalance * this.#percent * uptimeMs) / (200n * BigInt(WINDOW_MS));
+    return balance - getMaximum(highest - (highest * this.#percent) / 200n, firstBalance - accrued);
   }
 
   #storeBalances(file: string): void {
@@ -58,14 +68,17 @@ export class Budget {
     renameSync(`${file}.tmp`, file);
   }
 
-  #accessFile(runAccess: (file: string) => void): void {
+  /** Returns whether `runAccess` has succeeded. */
+  #accessFile(runAccess: (file: string) => void): boolean {
     try {
       runAccess(this.#getFile());
+      return true;
     } catch (error) {
       const cause = Object(error).code ?? "invalid content";
       this.#logWarning(
-        `cannot use the budget's file in --state-directory: ${cause}; a restart then renews the budget`,
+        `cannot use the budget's file in --state-directory: ${cause}; while it is not writable, each start has an empty budget`,
       );
+      return false;
     }
   }
 }

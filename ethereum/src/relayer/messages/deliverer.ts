@@ -88,7 +88,11 @@ export class Deliverer {
             .sort((left, right) => left.nonce - right.nonce);
           if (pending.length > 0 && selected.length === 0) batch = [];
           if (selected.length === 0) return undefined;
-          batch = selectBatch(selected, Math.min(maxGas, await this.getAffordableGas(state)));
+          const minGas = computeMessageGas(selected[0] as Message);
+          batch = selectBatch(
+            selected,
+            Math.min(maxGas, await this.getAffordableGas(state, minGas)),
+          );
           return this.#encodeCall(batch);
         })
         .catch((error: unknown) => this.#throwRejection(error));
@@ -131,19 +135,24 @@ export class Deliverer {
     return messages.filter(({ nonce }) => nonces.has(nonce));
   }
 
-  /** Throws `budget_exhausted` if nothing may be spent. */
-  async getAffordableGas({ block, baseFee }: AccountState): Promise<number> {
+  /** Throws `budget_exhausted` if no transaction of `minGas` may be sent. */
+  async getAffordableGas({ block, baseFee }: AccountState, minGas: number): Promise<number> {
     const { budget, rpc, sender } = this.#route;
     const [balance, priorityFee] = await Promise.all([
       readConfirmed("the balance", () => rpc.getBalance({ address: sender.address, ...block })),
       getSuggestedFee(rpc),
     ]);
     const allowance = budget.computeAllowance(balance, Date.now());
-    if (allowance > 0n) return Number(allowance / (2n * baseFee + priorityFee + 1n));
+    const gas = Number(allowance / (2n * baseFee + priorityFee + 1n));
+    // Without a stored budget, each restart would repeat an overshoot.
+    if (budget.isStored ? allowance > 0n : gas >= minGas) return gas;
+    const advice = budget.isStored
+      ? "narrow --sender"
+      : "restart with a writable --state-directory";
     throw new Problem(
       "budget_exhausted",
       `the balance of ${sender.address} is ${formatEther(balance)}, so --daily-budget-percent ` +
-        `${this.#policy.dailyBudgetPercent} is spent; fund the account, or narrow --sender`,
+        `${this.#policy.dailyBudgetPercent} is spent; fund the account, or ${advice}`,
     );
   }
 

@@ -90,7 +90,7 @@ export class Retrier {
     try {
       const hash = await sender.applyOperation(async (state) => {
         if (!(await destination.hasFailed(message.sendId, state.block))) return undefined;
-        await deliverer.getAffordableGas(state);
+        await deliverer.getAffordableGas(state, Number(gas));
         this.#recordAccountNonce(message, state.nonce);
         return {
           to: destination.address,
