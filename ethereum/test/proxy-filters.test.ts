@@ -120,6 +120,32 @@ test("a poll consumes no log if its client leaves during another call of the bat
   assert.deepEqual(values, [11, 12]);
 });
 
+test("a poll loses no log if the proxy crashes during another call of the batch", async (context) => {
+  const homeDirectory = createTemporaryDirectory(scope);
+  const { service, postBody, installFilter, pollValues } = startProxy(context, homeDirectory);
+  const id = await installFilter();
+  await finalizeEvent(15);
+  const hash = await chain.sendTransaction({
+    to: address,
+    data: encodeSampleCall("storeValues", 15, 1),
+  });
+  const poll = createCall("eth_getFilterChanges", id);
+  // Only 16 calls run at once, so the last one starts when the poll has ended.
+  const waits = Array(15).fill(createCall("pelagic_waitForFinalReceipt", hash));
+  const markerId = await installFilter();
+  const batch = [poll, ...waits, createCall("eth_uninstallFilter", markerId)];
+  const failure = assert.rejects(postBody(batch));
+  await waitUntil(
+    "the last call",
+    async () => (await postBody(createCall("eth_getFilterChanges", markerId))).error,
+  );
+  assert.deepEqual(await pollValues(id), []);
+  await service.stopProcess("SIGKILL");
+  await failure;
+  await chain.finalizeBlocks();
+  assert.deepEqual(await startProxy(context, homeDirectory).pollValues(id), [15, 16]);
+});
+
 test("serves filters without a writable directory, and warns", async (context) => {
   const { service, installFilter, pollValues } = startProxy(context, anchor);
   const id = await installFilter();

@@ -37,6 +37,11 @@ export interface RequestOptions {
   readonly signal?: AbortSignal;
   /** For a server: resolves to whether it has sent the whole response. If not, a poll is undone. */
   readonly isDelivered?: Promise<boolean>;
+  /**
+   * For a server: takes a step that it must await just before it sends the response. If the process
+   * ends before that, as during another call of a batch, the poll is undone.
+   */
+  readonly deferStep?: (runStep: () => Promise<void>) => void;
 }
 
 /** The heights are quantities. */
@@ -100,7 +105,8 @@ export class InstalledFilters {
   }
 
   /** Returns the logs since the last poll. One that fails, aborts or is not delivered consumes none. */
-  async pollFilter(id: Hex, { signal, isDelivered }: RequestOptions): Promise<RpcLog[]> {
+  async pollFilter(id: Hex, options: RequestOptions): Promise<RpcLog[]> {
+    const { signal } = options;
     const installed = this.#filters.get(id) ?? (await this.#loadFilter(id));
     return installed.runExclusively(async () => {
       // Later logs must not overtake those of a delivery that may still fail.
@@ -113,12 +119,12 @@ export class InstalledFilters {
       if (pendingHeight > installed.nextHeight) {
         const message = `the previous poll of filter ${id} was interrupted, and may not have delivered its logs of blocks ${installed.nextHeight} to ${pendingHeight - 1n}; read them with eth_getLogs`;
         signal?.throwIfAborted();
-        await this.#consumeBlocks(id, installed, pendingHeight, isDelivered, pendingHeight);
+        await this.#consumeBlocks(id, installed, pendingHeight, options, pendingHeight);
         throw new ProviderError("poll_interrupted", message);
       }
       const [logs, nextHeight] = await this.#collectNewLogs(installed);
       signal?.throwIfAborted();
-      if (logs.length > 0) await this.#consumeBlocks(id, installed, nextHeight, isDelivered);
+      if (logs.length > 0) await this.#consumeBlocks(id, installed, nextHeight, options);
       else {
         installed.nextHeight = nextHeight;
         if (nextHeight - storedHeight >= CHECKPOINT_BLOCK_COUNT)
@@ -154,13 +160,18 @@ export class InstalledFilters {
     id: Hex,
     installed: InstalledFilter,
     nextHeight: bigint,
-    isDelivered = Promise.resolve(true),
+    { isDelivered = Promise.resolve(true), deferStep }: RequestOptions,
     undeliveredHeight?: bigint,
   ): Promise<void> {
-    await this.#writeRecord(id, installed, nextHeight);
+    let hasEnded = false;
+    const startDelivery = async (): Promise<void> => {
+      if (!hasEnded && this.#filters.has(id)) await this.#writeRecord(id, installed, nextHeight);
+    };
+    if (deferStep) deferStep(() => installed.runExclusively(startDelivery));
+    else await startDelivery();
     installed.isDelivering = true;
     const endDelivery = async (hasSucceeded: boolean): Promise<void> => {
-      installed.isDelivering = false;
+      [hasEnded, installed.isDelivering] = [true, false];
       if (hasSucceeded) installed.nextHeight = nextHeight;
       if (this.#filters.has(id))
         await this.#writeRecord(id, installed, hasSucceeded ? undefined : undeliveredHeight);

@@ -52,12 +52,20 @@ export function createJsonRpcRouter(provider: VerifiedProvider): Router {
           .on("finish", () => resolve(!request.socket.errored))
           .on("close", () => resolve(false)),
       );
-      const options = { signal: controller.signal, isDelivered };
+      const deferredSteps: (() => Promise<void>)[] = [];
+      const deferStep = (runStep: () => Promise<void>): void => void deferredSteps.push(runStep);
+      const options = { signal: controller.signal, isDelivered, deferStep };
       // A request counts until its work ends, even if its client has left.
       requestCount++;
       const replies = await runCalls(provider, [body].flat(), options).finally(
         () => requestCount--,
       );
+      try {
+        await Promise.all(deferredSteps.map((runStep) => runStep()));
+      } catch (error) {
+        // Any complete response would count as the delivery of a poll.
+        return void response.destroy(error as Error);
+      }
       if (replies.length === 0) response.status(204).end();
       else response.type("json").end(Array.isArray(body) ? `[${replies.join(",")}]` : replies[0]);
     },
