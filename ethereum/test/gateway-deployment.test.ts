@@ -13,6 +13,7 @@ import {
   forwardRequest,
   listTransactions,
   type Provider,
+  type RpcRequest,
   startProvider,
 } from "../test-support/provider.ts";
 import { type Options, ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
@@ -210,6 +211,19 @@ test("fails if another transaction takes the nonce of a dropped creation", async
   assert.equal(await deployment.waitForExitCode(), 1);
   assert.match(deployment.output, /another transaction has nonce 0/);
   assert.equal(deployment.standardOutput, "");
+});
+
+test("prints no contract after one false finalized block", async (context) => {
+  const { source, destination, startDeployment } = await createFixture(context);
+  const { client, provider } = destination;
+  const isTagRead = ({ params }: RpcRequest): boolean =>
+    params?.[0] === "finalized" && listTransactions(provider).length >= 2;
+  // Seed 4 adds a million to the block's number.
+  const falseReply = createFalseReply(0, 4, isTagRead);
+  provider.behavior = falseReply;
+  await assertContracts(startDeployment(), source, destination);
+  assert.ok(falseReply.hasFalsified());
+  assert.equal((await client.getBlock({ blockTag: "finalized" })).number, 2n);
 });
 
 test("deploys nothing after one false chain id", async (context) => {

@@ -104,14 +104,16 @@ export class Deployment {
    */
   async waitForFinality(finality: Finality): Promise<void> {
     let [lastHeight, lastBlockMs, transferCount] = [-1n, 0, 0n];
-    for (;;) {
+    // One false reply must not end the wait, so two reads in a row must show finality.
+    for (let finalCount = 0; finalCount < 2;) {
       const { latestHeight, finalHeight } = await finality.readHeights();
       const { blockNumber, block } = this.#completeState as AccountState;
       const isCanonical =
         latestHeight >= blockNumber &&
         (await finality.readBlockHash(blockNumber)) === block.blockHash;
+      finalCount = isCanonical && finalHeight >= blockNumber ? finalCount + 1 : 0;
+      if (finalCount > 0) continue;
       if (!isCanonical) await this.#completeCreations();
-      else if (finalHeight >= blockNumber) return;
       if (latestHeight !== lastHeight)
         [lastHeight, lastBlockMs] = [latestHeight, performance.now()];
       const idleDelayMs = lastBlockMs + 2 * this.#inclusionTimeMs - performance.now();
