@@ -70,3 +70,15 @@ Now a bid that the balance lowers stays at 10/11 of both ceilings, so a funded a
 - **Cost.** One timeout and one transfer per ten minutes, on a chain that requires the limit. A deployment or a batch of proofs still needs the balance, or a lower `--max-fee-gwei`.
 - **Open.** After producers have included the whole explicit limit, a lowered bid offers it too, and is stuck if the base fee then passes the balance, as in 0.4.0.
   A relayer that works on such a chain must make that bid, and no replacement is within the limit. The test is an expected failure.
+
+## Why one account cannot close the open case
+
+Let `P` be the explicit limit, and `F` the fee that the balance covers.
+
+1. Where producers require `P`, only a bid with `P` and at most `F` is ever included, so a working relayer offers one.
+2. The base fee can pass `F` before the next block, and the relayer cannot know that beforehand.
+3. The account's next transaction needs that nonce, and the pool requires `1.1 P` and `1.1 F` for it.
+4. That transaction pays `1.1 P` whenever the base fee is at most `1.1 (F - P)`, which the relayer cannot exclude either.
+
+So it stalls at 1, stalls at 3, or exceeds the limit at 4. The present stall needs the most conditions, and ends when the base fee falls or the pool drops the bid.
+Not built: a second, funded account could spend the nonce with an EIP-7702 authorization. That moves funds to a key that the operator never gave, and anvil's pool cannot test it against Geth's rules.

@@ -15,3 +15,19 @@ A committee of 7 or more probes no joiner. A partial copy that is seated there b
 One attempt let a joiner share a transport or vote key with a member that the roster removes. That test then passed, and the joiner got its share. But the reverse roster, in which a stranger
 copies an honest leaver's transport key, made a member penalize that leaver for an invalid registration, so the attempt was undone. The exception must therefore cover only an absent
 member that is not elected. That needs the absent indices in `Succession::submit_roster`, and an election rule that gives the joiner exactly that seat. Neither was built.
+
+## An attempt in the election
+
+The second attempt gave a shared key to the lowest registration id among the candidates with enough stake for a seat. The 52 tests of the election passed. With seven members, the seat went to:
+
+| The copy registers | Its stake | Present rule | Attempt |
+| --- | --- | --- | --- |
+| Later | Higher | **The copy** | The joiner |
+| Later | Lower | The joiner | The joiner |
+| First, from the mempool | Higher | **The copy** | **The copy** |
+| First, from the mempool | Lower | The joiner | **The copy** |
+
+It was undone: the lowest elected stake could then bar any joiner. No rule of the election can do better, since the first and last rows are the same registrations with the roles exchanged.
+Probing only on a conflict fails too, by reasoning: a stranger with two identities of one key could answer half of the adapters, and so prevent every roster.
+
+A fix exists, and was not built. The identity must prove possession of its transport and vote keys, bound to its authentication key. The transport key is X25519, so that needs a new signature scheme and a new identity format.

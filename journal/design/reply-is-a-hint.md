@@ -50,3 +50,6 @@ Not compared: how each node orders concurrent updates, its gas cap for calls, an
 Evicting a header only after a null for its parent would save one request per failure. But nodes answer an unknown hash with errors too.
 
 The relayer's values are in [relayer-replies.md](relayer-replies.md).
+
+A later check found one value without such a test: the `finalized` block of a deployment, which [one false reply could end](../bugs/new-gateways-without-finality.md).
+It also tried to run Geth, but conda-forge had no package, and the Go module proxy was unreachable.

@@ -48,3 +48,9 @@ All by reasoning.
 
 Each attempt turns a leaver that stays elected into a running member that is evicted, as the counterexamples predict. They apply to any default: `keygen` gets the same files and options in both columns,
 and the adapter the same registrations. Only more input from the owner separates them, which is `--staker` or the genesis file.
+
+## No fix exists for old registrations
+
+A roster is a function of sealed state and registrations, or adapters would differ. An old identity without a staker names no account, and no validator key has signed a registration.
+So take accounts X and Y that register it, after which X deregisters. The inputs are the same whether the owner is X, who has left, or Y, who stays, and the right rosters differ. The second row above is the same argument for a trial chain.
+Asking the member's node adds nothing: it knows no account, and a leaver's runs until its handoff. Only a new signature separates the cases, and `--staker` is that signature.
