@@ -13,5 +13,5 @@
   In any 24 hours, the first process spends at most one half, and all later ones together the other. A funding counts at once.
 - **Rejected, by reasoning.** The whole percentage per day: a process that spends a full budget just before its restart makes that twice the limit. The balance of a day ago needs archive state.
   A temporary directory ends with a container. Fixed levels of the balance that fall with the clock need no state, but leave even an idle relayer without a budget once a day.
-- **Cost.** With such a directory, 1 ether and 10 gwei, the first message after a start waits about an hour, by calculation. A writable directory that a restart erases still looks like a first start.
+- **Cost.** With such a directory, 1 ether and 10 gwei, the first message after a start waits one to two hours, by calculation. A writable directory that a restart erases still looks like a first start.
 - **Tests.** "spends at most its budget in any day of restarts ...", and "sends nothing at a restart ...". They replace the expected failure, which required a process without state to know its predecessor's balance.
