@@ -9,7 +9,7 @@ Version 0.4.0 derives nothing in all three cases.
 | --- | --- | --- | --- |
 | 0.3.0 starts once on a new host's empty directory, after the chain's upgrade | The conversion gave the floor 0 to every old directory without a share | It also needs a control log, which no upgraded peer sends to that release | `conversion_gives_a_floor_only_to_a_directory_with_a_log_and_no_share_from_before_floors` |
 | A read-only `first-start.json` stays, and the leaver deletes both volumes | Only the list of erased secrets refused a second import | `can_delete_data` is false while that file exists, and `decommission` names it | `leaver_may_delete_its_data_only_once_its_read_only_first_start_file_is_removed` |
-| It returns to an earlier host, whose data was deleted, and which it left without `migrate` | That host's list still retains its floor | **Open** | `former_host_without_data_derives_no_erased_share`, expected to fail |
+| It returns to an earlier host, whose data was deleted, and which it left without `migrate` | That host's list still retains its floor | [A quorum must confirm the epoch](new-old-floor-derived-an-erased-share.md) | `former_host_without_data_derives_no_erased_share` |
 
 **The file.** A floor that takes effect only once the file is gone would also cover a member that loses both volumes. It was rejected, since a seated joiner would then wait for its operator while a quorum needs it.
 Such a member counts among the `f` until it is ready, unlike a leaver.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_types::bytes::Bytes;
-use pelagic_types::identifiers::{ControlLogId, LogPosition, PeerId};
+use pelagic_types::identifiers::{CeremonyId, ControlLogId, LogPosition, PeerId};
 use pelagic_types::message::PeerStatus;
 use pelagic_types::statement::QuorumCertificate;
 
@@ -23,9 +23,18 @@ struct Reply {
     log_position: LogPosition,
     has_intact_journal: bool,
     has_share: bool,
+    floor: Option<CeremonyId>,
     quorums: Vec<QuorumCertificate>,
     /// Whether the peer's next answer replaces it.
     is_replaceable: bool,
+}
+
+impl Reply {
+    /// Returns whether a validator at `head` has caught up with this reply in the epoch of `log`. The only correct member
+    /// that knows of a height may be one that reports a longer log. No entry of the newest log affects a sealed epoch.
+    fn is_covered(&self, log: ControlLogId, head: LogPosition) -> bool {
+        self.log_position <= head || (log < head.log && self.log_position.log == head.log)
+    }
 }
 
 /// The answers to one nonce.
@@ -94,6 +103,7 @@ impl RecoveryPoll {
             certificate,
             final_certificate,
             inventory,
+            floor,
             ..
         } = status;
         quorums.truncate(MAX_REPORTED_QUORUMS);
@@ -108,8 +118,10 @@ impl RecoveryPoll {
             .fold(log_position, LogPosition::max);
         let has_share = !inventory.sharings.is_empty();
         let is_replaceable = !has_intact_journal || !has_share;
-        self.replies
-            .insert(peer, Reply { log_position, has_intact_journal, has_share, quorums, is_replaceable });
+        self.replies.insert(
+            peer,
+            Reply { log_position, has_intact_journal, has_share, floor, quorums, is_replaceable },
+        );
     }
 
     /// Returns whether enough members of the newest epoch, with this validator, have answered to apply the decisions of
@@ -127,6 +139,20 @@ impl RecoveryPoll {
         self.iterate_replies(epoch).any(|reply| reply.log_position > head)
     }
 
+    /// Returns whether the authentication key may derive a share of `ceremony` for the epoch of `log` (M4).
+    ///
+    /// This validator's floor may be an old copy, so `q` members, with this one, must have answered that the epoch is still
+    /// open. A member counts if it has a share, or a floor that lets it derive one: several may be waiting for each other.
+    pub fn allows_derivation(&self, epochs: &Epochs, log: ControlLogId, ceremony: CeremonyId) -> bool {
+        epochs.find_epoch(log).is_some_and(|epoch| {
+            let answer_count = self.count_answers(epoch, true, |reply| {
+                (reply.has_share || reply.floor.is_some_and(|floor| floor <= ceremony))
+                    && reply.is_covered(log, epochs.get_head())
+            });
+            answer_count >= epoch.committee.get_quorum()
+        })
+    }
+
     /// Returns a proof once the replies suffice for another epoch, and this validator's log has caught up with them.
     pub fn build_proof(
         &self,
@@ -142,13 +168,8 @@ impl RecoveryPoll {
         let is_genesis = head.log == ControlLogId::GENESIS;
         let has_answered = |log: ControlLogId, epoch: &Epoch| {
             let is_sealed = log < head.log;
-            // The only correct member that knows of a height may be one that reports a longer log, so such a reply
-            // does not count yet. No entry of the newest log affects a sealed epoch.
-            let is_covered = |reply: &Reply| {
-                reply.log_position <= head || (is_sealed && reply.log_position.log == head.log)
-            };
             let holder_count = self.count_answers(epoch, is_genesis || requirements.has_share, |reply| {
-                (is_genesis || reply.has_share) && is_covered(reply)
+                (is_genesis || reply.has_share) && reply.is_covered(log, head)
             });
             (is_sealed || is_head_undecided) && holder_count >= epoch.committee.get_quorum()
         };
@@ -250,6 +271,27 @@ mod tests {
         assert!(!harness.has_ended(true, 0));
         harness.record_reply(2, |_| {});
         assert!(harness.has_ended(true, 0));
+    }
+
+    #[test]
+    fn derivation_counts_a_member_without_a_share_only_if_its_floor_permits_one() {
+        let ceremony = create_position(0, 1);
+        for (floor, head_index, expected) in [
+            (None, 0, false),
+            (Some(create_position(0, 2)), 0, false),
+            (Some(ceremony), 1, false),
+            (Some(ceremony), 0, true),
+        ] {
+            let mut harness = Harness::new();
+            harness.record_reply(1, |_| {});
+            harness.record_reply(2, |status| {
+                status.inventory.sharings.clear();
+                (status.floor, status.log_position) = (floor, create_position(1, head_index));
+            });
+            let epochs = harness.fixture.create_epochs();
+            let is_allowed = harness.poll.allows_derivation(&epochs, ControlLogId(1), ceremony);
+            assert_eq!(is_allowed, expected, "floor {floor:?}, head_index {head_index}");
+        }
     }
 
     #[test]

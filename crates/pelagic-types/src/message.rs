@@ -321,6 +321,8 @@ pub struct PeerStatus {
     pub registrations: Vec<(LogPosition, KeyRegistration)>,
     /// Whether the sender's roster for the log of `log_position` lists the recipient.
     pub is_in_roster: bool,
+    /// The lowest ceremony that the sender's authentication key may decrypt (M4).
+    pub floor: Option<CeremonyId>,
 }
 
 /// What a validator claims to store.
@@ -499,6 +501,7 @@ impl PeerStatus {
             unvoted_position: log_position,
             registrations: Vec::new(),
             is_in_roster: false,
+            floor: None,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pelagic_safety::RecoveryPoll;
 use pelagic_safety::finality::Ledger;
 use pelagic_types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
 use pelagic_types::message::{Lane, PeerStatus, Request};
@@ -71,6 +72,11 @@ impl CatchUp {
 
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
+    }
+
+    /// Returns the poll of a recovery that has not ended.
+    pub fn find_poll(&self) -> Option<&RecoveryPoll> {
+        self.recovery.as_ref().map(Recovery::get_poll)
     }
 
     /// Polls anew, because earlier replies came from another committee, or could not be verified.

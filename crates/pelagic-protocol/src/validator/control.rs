@@ -39,14 +39,14 @@ impl Validator {
     }
 
     fn advance_ceremonies(&mut self) {
-        let Self { context, replica, ceremonies, downloader, readiness, .. } = self;
+        let Self { context, replica, catch_up, ceremonies, downloader, readiness, .. } = self;
         let ControlState { signer, log, ledger, objects } = replica.borrow_control_state();
         log.succession.load_sharings(context, objects);
         ceremonies.record_head_state(readiness.has_settled_head());
         ceremonies.advance_ceremonies(
             context,
             signer,
-            log,
+            (log, catch_up.find_poll()),
             ledger.get_final_height() + 1,
             objects,
             downloader,

@@ -148,7 +148,6 @@ fn data_directory_from_before_a_share_was_stored_derives_it_no_more() {
 /// The joiner starts once on one host, whose data is deleted. It serves epoch 1 on another, and returns to the first.
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
-#[should_panic(expected = "known issue")]
 fn former_host_without_data_derives_no_erased_share() {
     const LAGGING: usize = 3;
     const LIST_NAMES: [&str; 2] = ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"];
@@ -185,7 +184,7 @@ fn former_host_without_data_derives_no_erased_share() {
     network.start_nodes([LAGGING, JOINER]);
     let started_at = Instant::now();
     wait_until("the time for a derivation has passed", FORK_TIMEOUT + TIMEOUT, || {
-        assert!(!share_path.exists(), "known issue: the erased share is back");
+        assert!(!share_path.exists(), "S13: the erased share is back");
         (started_at.elapsed() > FORK_TIMEOUT).then_some(())
     });
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::Position;
 use pelagic_protocol::types::message::Message;
 use pelagic_protocol::{State, UnreadyReason};
-use pelagic_simulator::Simulation;
+use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
-    TIMEOUT, create_simulation, list_unready_reasons, replace_member, start_joiner, stop_chain_at,
-    wait_for_progress,
+    TIMEOUT, create_parameters, create_simulation, list_unready_reasons, replace_member, start_joiner,
+    stop_chain_at, wait_for_progress,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -65,6 +65,24 @@ fn joiner_that_first_starts_after_its_handoff_completes_a_quorum() {
     stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
     [0, 3].into_iter().for_each(|index| simulation.crash_node(index));
     simulation.start_node(joiner);
+    assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+}
+
+/// Only three of seven have a share, so each absent member's derivation needs the answer of the other.
+#[test]
+fn two_absent_members_without_any_share_complete_a_quorum_together() {
+    let mut simulation = Simulation::new(Parameters { committee_size: 7, ..create_parameters(EPOCH_LENGTH) });
+    stop_chain_at(&mut simulation, 2);
+    let mut joiners = Vec::new();
+    for (epoch, leaver) in [(1, 6), (2, 5)] {
+        let joiner = start_joiner(&mut simulation);
+        simulation.crash_node(joiner);
+        replace_member(&mut simulation, epoch, leaver, joiner);
+        stop_chain_at(&mut simulation, epoch * EPOCH_LENGTH + 2);
+        joiners.push(joiner);
+    }
+    [0, 1, 5, 6].into_iter().for_each(|index| simulation.crash_node(index));
+    joiners.into_iter().for_each(|index| simulation.start_node(index));
     assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
 }
 

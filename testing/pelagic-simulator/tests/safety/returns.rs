@@ -12,7 +12,7 @@ use pelagic_simulator::Simulation;
 
 use crate::partition::{LAGGING, RESTARTED, start_in_partition};
 use crate::support::{
-    DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, mark_dishonest,
+    DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, list_secrets, mark_dishonest,
     replace_member, send_dishonest_message, start_joiner, stop_chain_at,
 };
 
@@ -93,6 +93,36 @@ fn returning_member_with_only_its_retained_floor_commits_no_second_seal() {
     simulation.wipe_disk(RESTARTED);
     simulation.nodes[RESTARTED].get_store().write_secret(name, floor).unwrap();
     assert_single_seal(simulation);
+}
+
+/// Returns the cluster in which member 2 has only the floor 0, as from an old list of erased secrets or a read-only
+/// `first-start.json`.
+fn restore_first_floor() -> Simulation {
+    let simulation = retire_member(EPOCH_LENGTH, true);
+    simulation.nodes[RESTARTED].get_store().write_secret("floor-000000000000-0000", &[1; 32]).unwrap();
+    simulation
+}
+
+#[test]
+fn returning_member_with_an_old_floor_derives_no_share_beside_a_lagging_member() {
+    let mut simulation = restore_first_floor();
+    let is_inside = |index| [RESTARTED, LAGGING].contains(&index);
+    simulation
+        .set_message_filter(move |envelope| is_inside(envelope.sender) == is_inside(envelope.recipient));
+    simulation.start_node(RESTARTED);
+    let has_share = |simulation: &Simulation| !list_secrets(simulation, RESTARTED).is_empty();
+    assert!(!simulation.run_until(Duration::from_secs(60), has_share), "S13: the erased share is back");
+
+    simulation.set_message_filter(|_| true);
+    assert!(!simulation.run_until(Duration::from_secs(60), has_share), "S13: the catch-up derived it");
+    assert_catch_up(&mut simulation);
+}
+
+/// The known issue "Rolled-back hosts revive erased shares": the old floor and the dishonest member are `f + 1` faults.
+#[test]
+#[should_panic(expected = "two decisions")]
+fn returning_member_with_an_old_floor_commits_no_second_seal_beside_a_dishonest_member() {
+    assert_single_seal(restore_first_floor());
 }
 
 #[test]

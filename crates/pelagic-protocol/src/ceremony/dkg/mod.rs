@@ -39,7 +39,7 @@ pub(crate) use complaints::read_complaints;
 use drafts::OpenDrafts;
 pub(crate) use jobs::CeremonyResult;
 use participation::Participation;
-use pelagic_safety::{OpenInputs, Signer};
+use pelagic_safety::{OpenInputs, RecoveryPoll, Signer};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::{KeyRegistration, OpenHeader};
 use pelagic_types::identifiers::{Height, LogPosition, PeerId, Position};
@@ -272,12 +272,13 @@ impl Ceremonies {
         }
     }
 
-    /// Compares the state with `log`, which must have reached the epoch of the highest final height, and acts.
+    /// Compares the state with `log`, which must have reached the epoch of the highest final height, and acts. `poll` is that
+    /// of a recovery that has not ended.
     pub fn advance_ceremonies(
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
-        log: &ControlLog,
+        (log, poll): (&ControlLog, Option<&RecoveryPoll>),
         next_height: Height,
         objects: &mut Objects,
         downloader: &mut Downloader,
@@ -285,7 +286,7 @@ impl Ceremonies {
         self.participation.set_due_open(self.registry.get_due_open());
         self.registry.set_position(log.get_head());
         self.candidates.follow_head(context, log);
-        let is_log_behind = self.shares.advance_shares(context, signer, log, objects);
+        let is_log_behind = self.shares.advance_shares(context, signer, log, poll, objects);
         if !signer.can_sign() {
             self.recovered_at = None;
             return;

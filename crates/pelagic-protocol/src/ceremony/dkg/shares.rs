@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use pelagic_dkg::ShareSources;
-use pelagic_safety::{SecretName, Signer};
+use pelagic_safety::{RecoveryPoll, SecretName, Signer};
 use pelagic_types::bytes::Hash;
 use pelagic_types::entry::compute_ceremony_hash;
 use pelagic_types::object::Object;
@@ -55,16 +55,17 @@ impl Shares {
         context: &mut Context,
         signer: &mut Signer,
         log: &ControlLog,
+        poll: Option<&RecoveryPoll>,
         objects: &mut Objects,
     ) -> bool {
         let mut live = Vec::new();
-        for (_, epoch) in log.iterate_epochs() {
-            live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
+        for (log_id, epoch) in log.iterate_epochs() {
+            live.extend(epoch.get_live_sharings().iter().map(|root| (*root, log_id, epoch.own_index)));
         }
-        self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
+        self.derivations.retain(|root, _| live.iter().any(|(other, ..)| other == root));
         let mut sharings: Vec<SharingWithOpen> = Vec::new();
         self.is_deriving = false;
-        for &(root, own_index) in &live {
+        for &(root, log_id, own_index) in &live {
             let Some(sharing) = objects.request_sharing(context, root) else { continue };
             // After a jump, the log activates the sharings that precede the certificate's once more.
             let is_superseded = sharings.iter().any(|other| other.get_ceremony() > sharing.get_ceremony());
@@ -72,8 +73,14 @@ impl Shares {
                 && !is_superseded
                 && !signer.get_keys().has_share(&root)
             {
+                let is_confirmed = || {
+                    poll.is_none_or(|poll| {
+                        poll.allows_derivation(log.get_epochs(), log_id, sharing.get_ceremony())
+                    })
+                };
                 if !self.derivations.contains_key(&root)
-                    && let Some(derivation) = derive_share(context, signer, log, objects, &sharing, receiver)
+                    && let Some(derivation) =
+                        derive_share(context, signer, log, objects, &sharing, receiver, is_confirmed)
                 {
                     self.derivations.insert(root, derivation);
                 }
@@ -97,8 +104,8 @@ impl Shares {
     }
 }
 
-/// Starts the job that derives the share of `receiver`. Returns `None` while its bundles are being fetched, or
-/// while it needs a floor that `log` has reached.
+/// Starts the job that derives the share of `receiver`. Returns `None` while its bundles are being fetched, and
+/// while the authentication key awaits a floor that `log` has reached, or a quorum for which `is_confirmed` holds (M4).
 fn derive_share(
     context: &mut Context,
     signer: &Signer,
@@ -106,11 +113,13 @@ fn derive_share(
     objects: &mut Objects,
     source: &SharingWithOpen,
     receiver: u16,
+    is_confirmed: impl FnOnce() -> bool,
 ) -> Option<Derivation> {
     let (keys, named_key) = (signer.get_keys(), source.find_encryption_key(receiver));
+    let is_fallback = named_key.is_some_and(|key| keys.is_fallback_key(&key));
     let Some(key) = named_key.and_then(|key| keys.find_receiver_key(source.get_ceremony(), &key)) else {
-        let awaits_floor = named_key.is_some_and(|key| keys.is_fallback_key(&key))
-            && keys.find_floor().is_none_or(|floor| floor.log > log.get_head().log);
+        let awaits_floor =
+            is_fallback && keys.find_floor().is_none_or(|floor| floor.log > log.get_head().log);
         return (!awaits_floor).then_some(Derivation::Impossible);
     };
     let (root, sharing) = (source.get_root(), source.get_sharing().clone());
@@ -119,6 +128,9 @@ fn derive_share(
         transcript.list_bundles(receiver).into_iter().map(|id| objects.request_by_id(context, id, None)),
     );
     let bundles: Vec<Object> = bundles.into_iter().collect::<Option<_>>()?;
+    if is_fallback && !is_confirmed() {
+        return None;
+    }
     let header = source.get_open()?.header;
     let dealings: Vec<_> =
         transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
