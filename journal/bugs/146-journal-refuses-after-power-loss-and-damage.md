@@ -14,12 +14,22 @@
 | One block, and a crash during a commit | 459 | 324 | 6,948 |
 | Any two blocks | 5,033 | 3,460 | 15,582 |
 
-**Still open:** the damaged block is the last trailer, or holds the only copy because the torn write was a replacement. A damaged trailer leaves the same bytes as two further
-commits whose copies are all destroyed, so this layout cannot tell them apart.
+## A damaged trailer
+
+A damaged trailer left the same bytes as two further commits whose copies are all destroyed. But any append overwrites *two* blocks, so a verifiable older frame in either one proves that none has ended.
 
 | option | verdict |
 | --- | --- |
-| Write each trailer twice | It needs no new format, but adds half to every journal write, and a power loss that damages one block tends to damage its neighbor. Not built. |
-| Start as if the journal was lost | It is what the operator's remedy does, but a start would then forget a confirmed lock without asking, which `reports_the_loss_of_a_commit_and_its_confirmation` forbids. Not built. |
+| Write each trailer twice | It adds half to every journal write. Not built. |
+| Start as if the journal was lost | A start would forget a confirmed lock without asking, which `reports_the_loss_of_a_commit_and_its_confirmation` forbids. Not built. |
+| Fill the files with frames instead of zeros | Each replacement would have to fill its file again, on the critical path. Not built. |
+| **Use a frame that the last pass over the file has left, and write an empty one only where there is none** | Chosen. A snapshot of several blocks gets one in front too, since damage to it left no valid frame in the first two blocks. |
 
-**Tests.** `restores_any_damaged_entry_after_a_power_loss_during_the_next_commit`. `restores_a_damaged_trailer_after_a_power_loss_during_the_next_commit` is expected to fail.
+**Cost.** A third block per write in a process's first pass over a file, and for a commit or a former frame of over 4 KiB: 18 of 20 small commits in the first pass, and none in the second. No further write or sync. Latency was not measured.
+
+The command above then refused 132 of 8,298 starts after one block and a crash, and 2,685 of 21,471 after any two. Terminators add blocks to damage, so the totals differ.
+
+**Still open:** the torn write was a replacement, and the damaged block holds the only other copy. Those records are gone, and only a third copy would help.
+
+**Tests.** `restores_any_damaged_entry_after_a_power_loss_during_the_next_commit`, `restores_a_damaged_trailer_after_a_power_loss_during_the_next_commit`, `restores_any_block_of_a_large_snapshot_after_a_power_loss_during_an_append`,
+and `one_damaged_block_after_the_entries_is_harmless_and_two_reveal_a_lost_append`. `restores_a_damaged_entry_after_a_power_loss_during_a_replacement` is expected to fail.

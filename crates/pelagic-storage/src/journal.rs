@@ -5,6 +5,10 @@
 //! preceding commit, and then a *trailer* with a second copy of its own. The file's next entry overwrites that. After a
 //! replacement, each file starts over at offset 0.
 //!
+//! The two blocks after the last entry hold two frames, so that damage to one leaves a proof that the file ends there. Beside
+//! the trailer, that *witness* is a frame from before the replacement, or else a terminator, which the commit writes too.
+//! Likewise, a terminator precedes a first entry of several blocks.
+//!
 //! The files are filled with zeros and overwritten in place, so a commit rarely changes file system metadata. Writes
 //! bypass the page cache, which is faster when many validators share a disk. The first sequence number is random, so no
 //! peer can plant a frame inside a record. `journal/design/mirrored-journal.md` has the alternatives.

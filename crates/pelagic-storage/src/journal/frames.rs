@@ -32,6 +32,8 @@ pub(super) enum FrameKind {
     AppendTrailer = 1,
     /// Likewise, for a commit that has replaced all records.
     ReplacementTrailer = 2,
+    /// None. It shows that no later write has covered its block. Directories before version 7 have none.
+    Terminator = 3,
 }
 
 /// A valid frame of [`Format::Mirrored`].
@@ -70,7 +72,12 @@ impl Frame {
     pub(super) fn decode(content: &[u8], offset: usize) -> Option<Self> {
         let (sequence, payload) = Format::Mirrored.decode_frame(content, offset)?;
         let (end_offset, (kind, payload)) = (offset + HEADER_SIZE + payload.len(), payload.split_first()?);
-        let kinds = [FrameKind::Entry, FrameKind::AppendTrailer, FrameKind::ReplacementTrailer];
+        let kinds = [
+            FrameKind::Entry,
+            FrameKind::AppendTrailer,
+            FrameKind::ReplacementTrailer,
+            FrameKind::Terminator,
+        ];
         let (kind, mut records) = (*kinds.get(usize::from(*kind))?, Vec::new());
         (decode_records(payload, &mut records)? && end_offset.is_multiple_of(BLOCK_SIZE)).then_some(Self {
             sequence,

@@ -1,7 +1,7 @@
 //! Finds the newest records in the content of the two files, and proves that no confirmed commit is missing. It does no I/O.
 //!
-//! A file is *terminated* if the trailer of its last write is valid, and so is a frame in its first two blocks. That proves
-//! that no later write to it has ended. If the write has the sequence number `s`, no commit above `s` is confirmed.
+//! A file is *terminated* if the trailer of its last write or the *witness* beside that is valid, and so is a frame in its first
+//! two blocks. That proves that no later write to it has ended. If the write has the sequence number `s`, no commit above `s` is confirmed.
 //!
 //! | state | result |
 //! | --- | --- |
@@ -37,6 +37,12 @@ struct FileScan {
 impl FileScan {
     fn new(content: &[u8], file_index: usize) -> Self {
         let mut scan = Self { records: Vec::new(), sequence: None, end_offset: 0, is_terminated: false };
+        // A terminator precedes a first entry of several blocks. After a torn replacement, another entry may follow it.
+        if let Some(Frame { kind: FrameKind::Terminator, sequence, .. }) = Frame::decode(content, 0)
+            && Frame::decode(content, BLOCK_SIZE).is_some_and(|frame| frame.sequence == sequence)
+        {
+            scan.end_offset = BLOCK_SIZE;
+        }
         while let Some(frame) = Frame::decode(content, scan.end_offset) {
             if frame.kind != FrameKind::Entry {
                 scan.is_terminated = scan.sequence == Some(frame.sequence);
@@ -59,7 +65,7 @@ impl FileScan {
             .step_by(BLOCK_SIZE)
             .filter(|offset| content[*offset..].starts_with(&sequence.to_le_bytes()))
             .filter_map(|offset| Frame::decode(content, offset))
-            .find(|frame| frame.kind != FrameKind::Entry)
+            .find(|frame| matches!(frame.kind, FrameKind::AppendTrailer | FrameKind::ReplacementTrailer))
     }
 
     /// Returns whether the file is terminated after the commit `sequence`.
@@ -67,7 +73,18 @@ impl FileScan {
         // A later append would have overwritten the trailer, and a later replacement the first two blocks.
         let first_frame = [0, BLOCK_SIZE].into_iter().find_map(|offset| Frame::decode(content, offset));
         first_frame.is_some_and(|frame| frame.sequence <= sequence)
-            && self.find_trailer(content, sequence).is_some()
+            && (self.find_trailer(content, sequence).is_some() || self.has_witness(content, sequence))
+    }
+
+    /// Returns whether the entries end with the commit `sequence`, and one of the next two blocks, which any append overwrites,
+    /// starts a frame of no later commit.
+    fn has_witness(&self, content: &[u8], sequence: u64) -> bool {
+        let mut frames =
+            [0, BLOCK_SIZE].into_iter().filter_map(|offset| Frame::decode(content, self.end_offset + offset));
+        self.sequence == Some(sequence)
+            && frames.any(|frame| {
+                sequence.checked_sub(frame.sequence).is_some_and(|age| age < MAX_SEQUENCE_DISTANCE)
+            })
     }
 }
 

@@ -7,7 +7,7 @@ use pelagic_simulated_disk::{Crash, Damage, OperationKind, SimulatedDisk};
 use tempfile::TempDir;
 
 use super::file_access::INITIAL_FILE_SIZE;
-use super::frames::HEADER_SIZE;
+use super::frames::{Frame, HEADER_SIZE};
 use super::*;
 use crate::files::BLOCK_SIZE;
 
@@ -297,11 +297,89 @@ fn restores_any_damaged_entry_after_a_power_loss_during_the_next_commit() {
     (1..=5).for_each(|age| open_after_power_loss_and_damage(|entry_count| entry_count - age));
 }
 
-/// The same bytes are left if two further commits were acknowledged, and damage then took both copies of each.
+#[test]
+fn restores_a_damaged_trailer_after_a_power_loss_during_the_next_commit() {
+    (0..2).for_each(|offset| open_after_power_loss_and_damage(|entry_count| entry_count + offset));
+}
+
+/// Random sizes and replacements leave every kind of block after a trailer: unused, a former frame, or a part of one.
+#[test]
+fn one_damaged_block_after_the_entries_is_harmless_and_two_reveal_a_lost_append() {
+    let (mut rng, mut records) = (RandomGenerator::from_seed([5; 32]), Vec::new());
+    let disk = SimulatedDisk::new(0).get_disk();
+    let mut journal = create_journal_on(&disk, Path::new("/"), &[]);
+    for commit_index in 0..300 {
+        let previous_end = locate_entries(&journal, 1).1;
+        let [size_index, choice] = rng.generate_array();
+        let (record, replace) =
+            (vec![choice; [9, 9, 9, 5000, 9000][usize::from(size_index) % 5]], choice % 8 == 0);
+        records.drain(..if replace { records.len() } else { 0 });
+        records.push(record.clone());
+        journal.commit_records(vec![record], replace).unwrap();
+        // A power loss or damage has destroyed the other file.
+        let recover_without = |offsets: &[usize]| {
+            let mut contents = JournalFiles::read_from(&disk, Path::new("/")).unwrap().contents;
+            let file_index = get_file_index(journal.sequence);
+            contents[1 - file_index].fill(0);
+            for offset in offsets {
+                contents[file_index].iter_mut().skip(*offset).take(BLOCK_SIZE).for_each(|byte| *byte = 0);
+            }
+            recover_records(&contents).map(|recovery| recovery.unwrap().records)
+        };
+        let end_offset = locate_entries(&journal, 0).1;
+        for offset in (end_offset..).step_by(BLOCK_SIZE).take(4) {
+            assert!(
+                recover_without(&[offset]) == Ok(records.clone()),
+                "commit {commit_index}, offset {offset}"
+            );
+        }
+        if records.len() > 2 {
+            assert!(
+                recover_without(&[previous_end, previous_end + BLOCK_SIZE]).is_err(),
+                "commit {commit_index}"
+            );
+        }
+    }
+}
+
+/// Damages the block `block_index` of the file with the last commit, after a power loss during a commit that may `replace`.
+fn open_with_damaged_snapshot(block_index: u64, replace: bool) {
+    let (disk, snapshot) = (SimulatedDisk::new(0), [7; 9000]);
+    let mut journal = create_journal_on(&disk.get_disk(), Path::new("/"), &[(&snapshot, true)]);
+    (0..4).for_each(|_| journal.commit_records(Vec::new(), false).unwrap());
+    let (path, _) = locate_entries(&journal, 0);
+    let (_, points) = disk.record_crash_points(|| journal.commit_records(vec![b"next".to_vec()], replace));
+    let disk = points[0].restart_disk(Crash::DestroyUnsynced, 0);
+    disk.damage_block(path, block_index, Damage::ALL[0]);
+    assert_eq!(Journal::open(&disk.get_disk(), Path::new("/")).expect("the journal opens").1, [snapshot]);
+}
+
+#[test]
+fn restores_any_block_of_a_large_snapshot_after_a_power_loss_during_an_append() {
+    (0..6).for_each(|block_index| open_with_damaged_snapshot(block_index, false));
+}
+
+/// The torn write has destroyed the other copy of the snapshot.
 #[test]
 #[should_panic(expected = "the journal opens")]
-fn restores_a_damaged_trailer_after_a_power_loss_during_the_next_commit() {
-    open_after_power_loss_and_damage(|entry_count| entry_count);
+fn restores_a_damaged_entry_after_a_power_loss_during_a_replacement() {
+    open_with_damaged_snapshot(1, true);
+}
+
+#[test]
+fn small_commits_write_two_blocks_once_the_files_have_started_over() {
+    let disk = SimulatedDisk::new(0).get_disk();
+    let mut journal = create_journal_on(&disk, Path::new("/"), &[]);
+    let mut count_terminators = || {
+        let has_terminator = |index| {
+            journal.commit_records(vec![b"vote".to_vec()], index == 0).unwrap();
+            let (path, end_offset) = locate_entries(&journal, 0);
+            let content = disk.read_file(&path, u64::MAX).unwrap();
+            Frame::decode(&content, end_offset + BLOCK_SIZE).unwrap().sequence == journal.sequence
+        };
+        (0..20).map(has_terminator).filter(|has_terminator| *has_terminator).count()
+    };
+    assert_eq!([count_terminators(), count_terminators()], [18, 0]);
 }
 
 #[test]
