@@ -12,10 +12,21 @@ Its author listed four ways. The tester of that fix showed the first two on seve
 Costs: holes that only another seal covers are verified by signatures. A start repairs a sealed hole of the newest epoch at the priority of a backfill.
 Garbage that covers six bytes of a 0.4.0 entry, but not its sector, makes that pruned height a 503.
 
-## Still open
+## The last cases
 
-- Every peer has a hole in the same chunk, or another seal, or the own seal is corrupt too: `sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk`.
-- A start without the highest records, in a sealed epoch: `start_without_the_highest_record_restores_its_sealed_bytes`. The final height needs a stored certificate, so it cannot pass that hole.
+Two ways remained: every peer has a hole in the same chunk, or another seal, or the own seal is corrupt too; and a start without the highest records. In both the ledger needs some certificate, and the served variant may be on no disk.
 
-Two designs were argued, and not built. Comparing single certificates with their digests needs them in the ledger, and still needs a last resort, since a variant can be on no disk.
-Storing any variant, and answering 503 for it, never changes bytes, but ends every range and stream of that validator at that height for good.
+| option | verdict |
+| --- | --- |
+| Compare single certificates with their digests in the ledger | Argued. It still needs a last resort. |
+| Store any variant, and answer 503 for it everywhere | Argued. It ends every stream of that server at that height for good. |
+| Mark the entry in `digests-v1.bin` | Argued. Each read of the record would verify signatures, and a range could not know its end in advance. |
+| **Store it as a substitute, and withhold it only from `immutable` responses** | Built. |
+
+Every insertion now passes one comparison in `History::insert`. If a height of an ended epoch gets other bytes, its earlier digest first goes to `originals-v1.bin`. Its URL and its round answer 503, and a range ends before it.
+Streams, `latest` and peers get the substitute. It is replaced once the file of variants has the original: at once if that was not the sealed one, and otherwise after the scrub has found the chunk changed, and the seal is copied again.
+
+**Cost.** One synced file per batch with a substitute. The 503 can last a pass of the scrub, up to a day, and for good if no seal or stored variant has the original. A lost `digests-v1.bin` or `originals-v1.bin` loses the protection.
+
+**Tests.** `immutable_urls_answer_503_for_a_sealed_height_that_a_repair_has_changed`, `substitute_is_withheld_across_restarts_until_the_seal_supplies_its_original` and `stored_variant_replaces_a_substitute_without_any_peer`.
+They replace the simulator's two expected failures, which compared the records of a model disk that has neither digests nor a client API.

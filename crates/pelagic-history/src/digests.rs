@@ -16,7 +16,7 @@ use pelagic_segment::ChunkTrust;
 use crate::HistoryError;
 use crate::directory::{Access, Directory};
 
-type Digest = [u8; 8];
+pub(crate) type Digest = [u8; 8];
 
 const FILE_NAME: &str = "digests-v1.bin";
 /// The entry of a height whose record had a valid checksum and an invalid signature.
@@ -98,7 +98,7 @@ impl DigestFile {
         let is_changed = |(certificate, entry): &(&FinalCertificate, Digest)| {
             let height = certificate.body.height;
             ![Digest::default(), REJECTED].contains(entry)
-                && (trust == ChunkTrust::Signatures || *entry == add_checksum(height, *entry))
+                && (trust == ChunkTrust::Signatures || has_checksum(height, *entry))
                 && entry[..HASH_SIZE] != compute_digest(height, &certificate.encode())[..HASH_SIZE]
         };
         Ok(certificates
@@ -107,6 +107,19 @@ impl DigestFile {
             .filter(is_changed)
             .map(|(certificate, _)| certificate.body.height)
             .collect())
+    }
+
+    /// Returns each intact entry that the consecutive `certificates` from `first_height` would replace by another.
+    pub(crate) fn list_replaced_entries(
+        &self,
+        first_height: u64,
+        certificates: &[Vec<u8>],
+    ) -> Result<Vec<(u64, Digest)>, HistoryError> {
+        let entries = (first_height..).zip(self.read_entries(first_height, certificates.len())?);
+        let replaced = entries.zip(certificates).filter(|((height, entry), certificate)| {
+            has_checksum(*height, *entry) && *entry != compute_digest(*height, certificate)
+        });
+        Ok(replaced.map(|(entry, _)| entry).collect())
     }
 
     /// Adds the checksum to each of `entries` that release 0.4.0 has written for another variant of its certificate. Such an
@@ -178,8 +191,13 @@ fn compute_digests(first_height: u64, certificates: &[impl AsRef<[u8]>]) -> Vec<
         .collect()
 }
 
-fn compute_digest(height: u64, certificate: &[u8]) -> Digest {
+pub(crate) fn compute_digest(height: u64, certificate: &[u8]) -> Digest {
     add_checksum(height, *compute_sha256(certificate).first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+/// Returns whether `entry` is an intact digest of `height`.
+pub(crate) fn has_checksum(height: u64, entry: Digest) -> bool {
+    ![Digest::default(), REJECTED].contains(&entry) && entry == add_checksum(height, entry)
 }
 
 /// Replaces the bytes of `entry` that follow its hash.

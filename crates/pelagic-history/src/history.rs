@@ -2,6 +2,7 @@
 
 mod audit;
 mod segments;
+mod substitutes;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -69,7 +70,7 @@ impl History {
             Recovery::recover_files(&directory, access)?;
         let index = Index::new(snapshot, scanned).into();
         let contents = Arc::new(Contents { directory, index, records });
-        let writer = digests.map(|digests| Writer::new(contents.clone(), digests));
+        let writer = digests.map(|digests| Writer::new(contents.clone(), digests)).transpose()?;
         Ok(Self { contents, writer, segment_files, retention, _directory_lock: directory_lock })
     }
 
@@ -99,7 +100,7 @@ impl History {
 
     /// Writes each certificate whose height is missing, in any order, without an `fsync`.
     pub fn insert(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
-        self.get_writer()?.insert_certificates(certificates)
+        self.get_writer()?.insert_certificates(certificates, |height| self.is_settled(height))
     }
 
     /// Inserts the result of [`Self::select_unchanged`].
@@ -177,9 +178,11 @@ impl History {
     }
 
     /// Reads the next missing heights that the file may hold, and stores those that are valid: a read error may have been
-    /// transient, on every server at once. It then writes the records that unreadable blocks have deferred.
+    /// transient, on every server at once. It then writes the records that unreadable blocks have deferred, and
+    /// restores the originals of substitutes.
     pub fn reread_missing_records(&self) -> Result<(), HistoryError> {
-        self.get_writer()?.reread_missing_records()
+        self.get_writer()?.reread_missing_records()?;
+        self.restore_originals()
     }
 
     /// Returns whether a stored height among `heights` could still be lost by power loss.

@@ -12,6 +12,7 @@
 //! | `record_file` | A file's layout, and reads of it. No lock. |
 //! | `growing_file` | Writes in place, and the copies that they need |
 //! | `segment_files` | The seals of ended epochs, and their variants |
+//! | `originals` | The earlier digests of the heights that a repair has given other bytes |
 //! | `retention` | The first height that a pruned relay keeps |
 //! | `recovery` | Opening |
 //!
@@ -24,6 +25,7 @@
 //! - H5: a block of the record file is written only while each synced record in it has a second durable copy.
 //! - H6: no write changes an unreadable record, unless its certificate is known. The error may be transient.
 //! - H7: [`History::insert_unchanged`] gives a sealed or pruned height only the bytes that it has had.
+//! - H8: [`History::visit_unchanged_range`] returns no other bytes for a height of an ended epoch, whatever was inserted.
 //!
 //! # Recovery
 //! The checkpoint lists ranges that were durable when it was written. [`History::open`] restores damaged records from
@@ -40,6 +42,7 @@ mod error;
 mod growing_file;
 mod history;
 mod index;
+mod originals;
 mod record_file;
 mod records;
 mod recovery;

@@ -15,21 +15,29 @@ use crate::HistoryError;
 use crate::contents::Contents;
 use crate::digests::DigestFile;
 use crate::growing_file::{Caller, Certificates, GrowingFile};
+use crate::originals::Originals;
 
 pub(crate) struct Writer {
     contents: Arc<Contents>,
     pub(crate) digests: DigestFile,
+    pub(crate) originals: Originals,
     /// Serializes the writes of records, and the changes of the stored heights. A sync does not take it.
     pub(crate) write_lock: Mutex<()>,
     syncer: Syncer,
 }
 
 impl Writer {
-    pub(crate) fn new(contents: Arc<Contents>, digests: DigestFile) -> Self {
-        Self { contents, digests, write_lock: Mutex::new(()), syncer: Syncer::new() }
+    pub(crate) fn new(contents: Arc<Contents>, digests: DigestFile) -> Result<Self, HistoryError> {
+        let originals = Originals::open(&contents.directory)?;
+        Ok(Self { contents, digests, originals, write_lock: Mutex::new(()), syncer: Syncer::new() })
     }
 
-    pub(crate) fn insert_certificates(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
+    /// A height for which `is_settled` holds keeps its earlier digest among the originals, if it gets other bytes.
+    pub(crate) fn insert_certificates(
+        &self,
+        certificates: &[FinalCertificate],
+        is_settled: impl Fn(u64) -> bool,
+    ) -> Result<(), HistoryError> {
         let _write_guard = self.write_lock.lock();
         self.contents.check_sync_state()?;
         let is_in_run = |lower: &FinalCertificate, upper: &FinalCertificate| {
@@ -48,7 +56,17 @@ impl Writer {
                 let missing =
                     run[(gap.start() - heights.start()) as usize..].iter().take(gap.clone().count());
                 let missing = Vec::from_iter(missing.map(|certificate| certificate.encode()));
+                let mut replaced = Vec::new();
+                if gap.clone().any(&is_settled) {
+                    replaced = self.digests.list_replaced_entries(*gap.start(), &missing)?;
+                    replaced.retain(|(height, _)| is_settled(*height));
+                }
+                let has_substitute = !replaced.is_empty();
+                self.originals.add_digests(&self.contents.directory, replaced)?;
                 self.fill_gap(&file, gap, &missing)?;
+                if has_substitute {
+                    self.originals.request_search();
+                }
             }
         }
         Ok(())

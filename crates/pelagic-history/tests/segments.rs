@@ -1,7 +1,8 @@
 //! Certificate sizes, seals and pruning, on real files.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 
 use pelagic_certificate::FinalCertificate;
 use pelagic_crypto::random::RandomGenerator;
@@ -192,4 +193,77 @@ fn height_that_release_0_4_0_has_pruned_keeps_its_bytes_under_another_seal() {
     }
     history.insert_unchanged(served, ChunkTrust::Signatures).unwrap();
     assert_eq!(history.get_ranges(), [1..=100]);
+}
+
+/// Returns a history of 101 heights, in which a repair has replaced the record `own` of height 50 by `substitute`.
+/// `prepare_history` precedes the corruption.
+fn open_with_substitute(
+    directory: &Path,
+    chain: &TestChain,
+    [own, substitute]: [FinalCertificate; 2],
+    prepare_history: impl FnOnce(&History),
+) -> History {
+    let history = History::open(directory, &chain.anchor).unwrap();
+    history.insert(std::slice::from_ref(&own)).unwrap();
+    history.insert(&chain.sign_range(1..=101)).and_then(|()| history.sync()).unwrap();
+    prepare_history(&history);
+    let size = own.encode().len();
+    let file = fs::File::options().write(true).open(directory.join(format!("certificates-v1-{size}.bin")));
+    file.unwrap().write_all_at(b"corrupt", 49 * (size as u64 + 4) + 30).unwrap();
+    drop(history);
+    let history = History::open(directory, &chain.anchor).unwrap();
+    assert_eq!(history.read_certificate(50).unwrap(), None);
+    history.insert(std::slice::from_ref(&substitute)).and_then(|()| history.sync()).unwrap();
+    assert_eq!(history.read_certificate(50).unwrap(), Some(substitute));
+    history
+}
+
+fn count_unchanged(history: &History) -> usize {
+    history.visit_unchanged_range(1, 101, |_| {}).unwrap()
+}
+
+#[test]
+fn substitute_is_withheld_across_restarts_until_the_seal_supplies_its_original() {
+    for has_seal in [true, false] {
+        let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+        let sealed = chain.sign_range(1..=100);
+        let seal = chain.seal_certificates(&sealed);
+        let records = [sealed[49].clone(), chain.sign_variant(50)];
+        drop(open_with_substitute(directory.path(), &chain, records, |history| {
+            if has_seal {
+                adopt_seal(history, &seal, &sealed);
+            }
+        }));
+        let history = History::open(&directory, &chain.anchor).unwrap();
+        history.reread_missing_records().unwrap();
+        assert_eq!((count_unchanged(&history), history.find_substitute(1..=101).unwrap()), (49, Some(50)));
+        // The scrub finds that the chunk differs, and its server then copies it again.
+        let mut scrubber = Scrubber::default();
+        (0..4).for_each(|_| _ = scrubber.scrub_records(&history).unwrap());
+        assert!(history.get_sealed_segments().is_empty());
+        adopt_seal(&history, &seal, &sealed);
+        history.reread_missing_records().unwrap();
+        assert_eq!(history.read_certificate(50).unwrap().as_ref(), Some(&sealed[49]));
+        assert_eq!((count_unchanged(&history), history.find_substitute(1..=101).unwrap()), (101, None));
+    }
+}
+
+#[test]
+fn stored_variant_replaces_a_substitute_without_any_peer() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    let (sealed, own) = (chain.sign_range(1..=100), chain.sign_variant(50));
+    let history =
+        open_with_substitute(directory.path(), &chain, [own.clone(), sealed[49].clone()], |history| {
+            adopt_seal(history, &chain.seal_certificates(&sealed), &sealed)
+        });
+    assert_eq!(count_unchanged(&history), 49);
+    history.reread_missing_records().unwrap();
+    assert_eq!((count_unchanged(&history), history.read_certificate(50).unwrap()), (101, Some(own)));
+}
+
+#[test]
+fn repair_of_the_running_epoch_takes_any_variant() {
+    let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(200), tempfile::tempdir().unwrap());
+    let records = [chain.sign_height(50), chain.sign_variant(50)];
+    assert_eq!(count_unchanged(&open_with_substitute(directory.path(), &chain, records, |_| {})), 101);
 }

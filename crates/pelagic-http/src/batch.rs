@@ -18,6 +18,30 @@ pub(crate) enum Encoding {
     Message,
 }
 
+/// Which stored records a response may have.
+#[derive(Clone, Copy)]
+pub(crate) enum RecordScope {
+    /// Those of an `immutable` response: none that a repair has given other bytes (A4).
+    Unchanged,
+    All,
+}
+
+impl RecordScope {
+    /// See [`History::visit_range`].
+    pub(crate) fn visit_range(
+        self,
+        history: &History,
+        from: u64,
+        limit: usize,
+        visit: impl FnMut(&[u8]),
+    ) -> Result<usize, HistoryError> {
+        match self {
+            Self::Unchanged => history.visit_unchanged_range(from, limit, visit),
+            Self::All => history.visit_range(from, limit, visit),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Batch {
     first_height: u64,
@@ -27,15 +51,16 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    /// Encodes `heights`, up to the first one that is missing.
+    /// Encodes `heights`, up to the first one that is missing, or that `scope` excludes.
     pub(crate) fn read(
         history: &History,
         heights: RangeInclusive<u64>,
         encoding: Encoding,
+        scope: RecordScope,
     ) -> Result<Self, HistoryError> {
         let (first_height, height_count) = (*heights.start(), heights.count());
         let (mut offsets, mut bytes) = (Vec::with_capacity(height_count), Vec::new());
-        history.visit_range(first_height, height_count, |encoded| {
+        scope.visit_range(history, first_height, height_count, |encoded| {
             if offsets.len() == 1 {
                 // The certificates of a chain have nearly the same length in every encoding.
                 bytes.reserve_exact(bytes.len() * height_count);

@@ -10,7 +10,7 @@ use pelagic_certificate::encode_hex;
 use pelagic_history::RoundLocation;
 
 use crate::ApiError;
-use crate::batch::write_certificate_json;
+use crate::batch::{RecordScope, write_certificate_json};
 use crate::headers::{IMMUTABLE, JSON, NO_STORE, SHARED_ONE_SECOND};
 use crate::range_body::RangeBody;
 use crate::request::Format;
@@ -59,7 +59,14 @@ pub(crate) async fn serve_range(
     version: Version,
 ) -> Result<ApiResponse, ApiError> {
     state.chain.check_from_height(from)?;
-    let count = state.chain.prepare_range(from, limit).await?.map_or(0, |heights| heights.end() - from + 1);
+    let count = match state.chain.prepare_range(from, limit).await? {
+        None => 0,
+        Some(heights) => match state.chain.get_history()?.find_substitute(heights.clone())? {
+            Some(height) if height == from => return Err(ApiError::history_unavailable(from)),
+            Some(height) => height - from,
+            None => heights.end() - from + 1,
+        },
+    };
     let mut body = RangeBody::new(
         Arc::clone(state.chain.get_history()?),
         Arc::clone(&state.page_cache),
@@ -146,7 +153,8 @@ async fn serve_certificate(
     }
     let history = state.chain.get_history()?;
     let mut body = Vec::new();
-    let count = history.visit_range(height, 1, |encoded| match format {
+    let scope = if cache_control == IMMUTABLE { RecordScope::Unchanged } else { RecordScope::All };
+    let count = scope.visit_range(history, height, 1, |encoded| match format {
         Format::Json => write_certificate_json(encoded, history.get_anchor(), &mut body),
         Format::Binary | Format::NegotiatedBinary => body.extend_from_slice(encoded),
     })?;

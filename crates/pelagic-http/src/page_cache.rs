@@ -6,7 +6,7 @@ use pelagic_history::{History, HistoryError};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::batch::{Batch, Encoding};
+use crate::batch::{Batch, Encoding, RecordScope};
 
 /// Heights per page, which is about 150 KiB in either encoding at 400 validators.
 const JSON_PAGE_SIZE: u64 = 128;
@@ -37,7 +37,8 @@ impl PageCache {
     }
 
     /// Returns a batch with height `from`, unless that is missing, and some of the `limit` heights from it.
-    /// They are part of a response of `range_size` heights. A short one is not worth encoding a page.
+    /// They are part of a response of `range_size` heights. A short one is not worth encoding a page. No cached page has a
+    /// substitute, whatever `scope` is.
     pub(crate) fn get_batch(
         &self,
         history: &History,
@@ -45,6 +46,7 @@ impl PageCache {
         limit: u64,
         range_size: u64,
         encoding: Encoding,
+        scope: RecordScope,
     ) -> Result<Arc<Batch>, HistoryError> {
         let (first, page_size) = locate_page(history, from, encoding);
         let page_last = first.saturating_add(page_size - 1);
@@ -60,13 +62,18 @@ impl PageCache {
             && let Some(stored) = history.find_range(first)
             && stored.contains(&last)
         {
-            let batch = Arc::new(Batch::read(history, first..=page_last.min(*stored.end()), encoding)?);
+            let batch = Arc::new(Batch::read(
+                history,
+                first..=page_last.min(*stored.end()),
+                encoding,
+                RecordScope::Unchanged,
+            )?);
             if batch.get_slice(last, 1).is_some() {
                 self.pages.insert((encoding, first), Arc::clone(&batch));
                 return Ok(batch);
             }
         }
-        Ok(Arc::new(Batch::read(history, from..=last, encoding)?))
+        Ok(Arc::new(Batch::read(history, from..=last, encoding, scope)?))
     }
 
     /// Returns the encoded size of the `count` heights from `from`, if all are cached.

@@ -9,7 +9,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use pelagic_history::History;
 
 use crate::ApiError;
-use crate::batch::Encoding;
+use crate::batch::{Encoding, RecordScope};
 use crate::page_cache::PageCache;
 use crate::request::Format;
 
@@ -88,6 +88,7 @@ impl RangeBody {
                 self.unread_count,
                 self.count,
                 self.encoding,
+                RecordScope::Unchanged,
             )?;
             // Once the headers are sent, this error aborts the connection, so no cache keeps the body.
             let (slice, count) = batch

@@ -197,6 +197,42 @@ fn never_serves_a_corrupt_record() {
     assert_eq!(fetch_metric(&origin.url, "pelagic_http_missing_heights"), 1);
 }
 
+/// A validator's repair inserts any variant if no peer serves the sealed chunk, and so does a start without its highest records.
+#[test]
+fn immutable_urls_answer_503_for_a_sealed_height_that_a_repair_has_changed() {
+    for height in [50, 100] {
+        let chain = TestChain::new(1, 400);
+        let origin = Origin::start(&chain.anchor);
+        origin.publish_sealed_certificates(&chain, &chain.sign_range(1..=100));
+        origin.history.sync().unwrap();
+        let path = origin.directory.path().join("certificates-v1-305.bin");
+        File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .write_all_at(b"corrupt", (height - 1) * 309 + 50)
+            .unwrap();
+        assert_eq!(origin.history.read_certificate(height).unwrap(), None);
+        let substitute = chain.sign_variant(height);
+        origin.publish_certificates(std::slice::from_ref(&substitute));
+
+        EventReader::open(format!("{}/v1/certificates/stream?from=1", origin.url), &[])
+            .assert_heights(1..=100);
+        assert_eq!(fetch_path(&origin, "/v1/certificates/latest").parse_json()["height"], 100);
+        let round = substitute.body.round;
+        for path in [
+            format!("certificates/{height}"),
+            format!("certificates?from={height}&limit=1"),
+            format!("rounds/{round}"),
+        ] {
+            fetch_path(&origin, &format!("/v1/{path}")).assert_error(503, "history_unavailable");
+        }
+        let range = fetch_path(&origin, "/v1/certificates?from=1&limit=100");
+        assert_eq!(range.parse_json()["certificates"].as_array().unwrap().len() as u64, height - 1);
+        assert_eq!(range.get_header("cache-control"), "no-store");
+    }
+}
+
 #[test]
 fn names_the_invalid_parameter() {
     let (_, origin) = start_origin(1);

@@ -22,3 +22,4 @@ pub use layout::{CHUNK_HEIGHT_COUNT, MAX_SEGMENT_HEIGHT_COUNT, SegmentLayout};
 pub use manifest::{MAX_MANIFEST_SIZE, Manifest, ManifestError, Seal, SealSignature, SealedOrUnsealed};
 pub use paths::{INDEX_PATH, MANIFEST_NAME, format_manifest_path};
 pub use store::{SegmentFile, SegmentStore, read_padded_records, read_records};
+pub use variants::list_variant_certificates;

@@ -26,6 +26,16 @@ pub(crate) fn read_variants(store: &dyn SegmentStore, first_height: u64) -> io::
     Ok(pairs.map(|[own, sealed]| (own.body.height, Variant { own, sealed })).collect())
 }
 
+/// Returns the unverified certificates of `height` among the variants of the chunk at `first_height`.
+pub fn list_variant_certificates(
+    store: &dyn SegmentStore,
+    first_height: u64,
+    height: u64,
+) -> io::Result<Vec<Certificate>> {
+    let variant = read_variants(store, first_height)?.remove(&height);
+    Ok(variant.into_iter().flat_map(|Variant { own, sealed }| [own, sealed]).collect())
+}
+
 pub(crate) fn write_variants(
     store: &dyn SegmentStore,
     first_height: u64,

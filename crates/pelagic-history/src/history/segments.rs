@@ -87,6 +87,10 @@ impl SegmentStore for History {
     fn write_file(&self, file: SegmentFile, contents: &[u8]) -> io::Result<()> {
         // A copy of many segments thus leaves little for the next opening to scan.
         self.sync_for_checkpoint()?;
-        Ok(self.segment_files.write_file(&self.contents.directory, file, contents)?)
+        self.segment_files.write_file(&self.contents.directory, file, contents)?;
+        if let SegmentFile::Variants { .. } = file {
+            self.get_writer()?.originals.request_search();
+        }
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::StreamContext;
 use super::framing::{Closure, Framing};
+use crate::batch::RecordScope;
 
 const BACKFILL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -30,8 +31,14 @@ pub(super) async fn read_stored_frames(
             if let (Ok(Some(heights)), Ok(history)) =
                 (context.chain.prepare_range(from, limit).await, context.chain.get_history())
                 && let count = heights.end() - from + 1
-                && let Ok(batch) =
-                    context.page_cache.get_batch(history, from, count, u64::MAX, framing.get_encoding())
+                && let Ok(batch) = context.page_cache.get_batch(
+                    history,
+                    from,
+                    count,
+                    u64::MAX,
+                    framing.get_encoding(),
+                    RecordScope::All,
+                )
                 && let Some((frames, count)) = batch.get_slice(from, count)
             {
                 return StoredFrames { heights: from..=from + (count - 1), bytes: batch.share_slice(frames) };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pelagic_history::{History, HistoryError};
 
 use super::framing::Framing;
-use crate::batch::{Batch, Encoding, write_certificate};
+use crate::batch::{Batch, Encoding, RecordScope, write_certificate};
 
 /// How long a height is kept, so that a client that reconnects needs no read from storage.
 const RETENTION_MS: u64 = 10_000;
@@ -47,7 +47,7 @@ impl RecentHeights {
         if history.needs_sync(&(from..=final_height)) {
             history.sync()?;
         }
-        let batch = Batch::read(history, from..=final_height, Encoding::Binary)?;
+        let batch = Batch::read(history, from..=final_height, Encoding::Binary, RecordScope::All)?;
         if from > next_height {
             *self = Self { first_height: from, entries: VecDeque::new() };
         }

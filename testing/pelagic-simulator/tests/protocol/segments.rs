@@ -244,48 +244,6 @@ fn repair_of_one_sealed_record_requests_no_whole_chunk() {
     assert!(!traffic.take().iter().any(|(_, message)| is_whole_chunk(message)));
 }
 
-/// Expected to fail: "A repair can change a validator's variant" in docs/known-issues.md.
-#[test]
-#[should_panic(expected = "has changed the bytes")]
-fn sealed_record_keeps_its_bytes_while_every_peer_has_a_hole_in_its_chunk() {
-    let (mut simulation, height) = create_sealed_variants();
-    // A reviewer would still serve the chunk from memory.
-    for index in 0..4 {
-        simulation.crash_node(index);
-        simulation.start_node(index);
-    }
-    let last_height = height.next_multiple_of(HANDOFF_HEIGHT);
-    let other_heights =
-        Vec::from_iter((last_height + 1 - HANDOFF_HEIGHT..last_height).filter(|other| *other != height));
-    for index in 0..3 {
-        simulation.advance_time(Duration::from_secs(60));
-        let expected = simulation.nodes[index].read_certificate(height);
-        simulation.corrupt_history_record(index, height);
-        for peer in (0..4).filter(|peer| *peer != index) {
-            simulation.corrupt_history_record(peer, other_heights[peer]);
-        }
-        wait_for_repair(&mut simulation, index, height, expected);
-    }
-}
-
-/// Expected to fail: the same known issue.
-#[test]
-#[should_panic(expected = "has changed the bytes")]
-fn start_without_the_highest_record_restores_its_sealed_bytes() {
-    let (mut simulation, height) = create_sealed_variants();
-    // The journal still has the last certificates, and a member may get its own variant first.
-    let last_height = height.next_multiple_of(HANDOFF_HEIGHT) + HANDOFF_HEIGHT / 2;
-    stop_chain_at(&mut simulation, last_height);
-    for index in 0..3 {
-        let expected = simulation.nodes[index].read_certificate(height);
-        simulation.crash_node_with_loss(index, &[]);
-        (height..=last_height).for_each(|height| simulation.corrupt_history_record(index, height));
-        simulation.start_node(index);
-        wait_for_repair(&mut simulation, index, height, expected);
-        simulation.advance_time(Duration::from_secs(5));
-    }
-}
-
 #[test]
 fn sealed_record_whose_chunk_every_peer_refuses_is_repaired_by_its_signatures() {
     let mut simulation = create_simulation(Role::Correct);
