@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use crate::StorageError;
 use crate::files::{Disk, FileError, allow_missing, read_stored_json};
 
-/// The version that this release writes. It opens every lower one, and marks the directory with this one first.
-const FORMAT_VERSION: u32 = 6;
+/// The version that this release writes. It opens every lower one, and marks the directory with this one first. It
+/// rises with each wire version, since a start confirms a scheduled switch only for an outdated directory.
+const FORMAT_VERSION: u32 = 7;
 /// The first version with a checksum and a copy.
 const CHECKSUM_VERSION: u32 = 4;
 /// The first version whose validators have a floor.
 const FLOOR_VERSION: u32 = 5;
+/// The first version whose releases obey `fence.json`.
+const FENCE_VERSION: u32 = 6;
 const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 const FORMAT_FILE: &str = "format.json";
 const COPY_FILE: &str = "format-copy.json";
@@ -86,6 +89,10 @@ impl Format {
 
     pub(crate) fn precedes_floors(&self) -> bool {
         self.version < FLOOR_VERSION
+    }
+
+    pub(crate) fn precedes_fences(&self) -> bool {
+        self.version < FENCE_VERSION
     }
 
     /// Fails unless `directory`, which has this format, belongs to `owner`.

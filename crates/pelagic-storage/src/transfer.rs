@@ -85,7 +85,7 @@ fn compute_file_digest(path: &Path, buffer: &mut [u8]) -> Result<[u8; 32], FileE
 pub fn read_owner(directory: &Path) -> Result<Owner, StorageError> {
     let format = Format::read_from(&Disk::REAL, directory)?;
     let format = format.ok_or_else(|| StorageError::NotDataDirectory { path: directory.to_owned() })?;
-    if format.is_outdated() {
+    if format.precedes_fences() {
         let reason = "it has the format of a release that ignores fence.json, so both hosts could run; move it after the \
                       upgrade has converted it";
         return Err(FileError::invalid(directory, reason).into());

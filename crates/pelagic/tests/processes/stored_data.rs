@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::devnet::{format_audit_line, read_manifest};
+use crate::support::network::CURRENT_BINARY;
 use crate::support::node::fetch_chain;
 use crate::support::oracle::Oracle;
 use crate::support::process::Workspace;
@@ -88,6 +89,20 @@ fn directory_of_every_release_can_be_decommissioned_and_only_a_converted_one_can
         assert_eq!(fs::read_dir(workspace.join(DATA_DIRECTORY).join("secrets")).unwrap().count(), 0);
     }
     assert!(refusal_count >= 3);
+}
+
+#[test]
+fn directory_of_0_4_is_not_converted_while_upgrade_height_is_not_final() {
+    let _ports = wait_until("the archives' ports are free", TIMEOUT, || PortBlock::reserve_at(BASE_PORT));
+    let archive = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored-data/pelagic-0.4.0.tar.gz"));
+    let (workspace, config_path) = (unpack_archive(archive), format!("{DATA_DIRECTORY}/../node.toml"));
+    let read_format = || fs::read(workspace.join(DATA_DIRECTORY).join("format.json")).unwrap();
+    let (format, config) = (read_format(), fs::read_to_string(workspace.join(&config_path)).unwrap());
+    let keys = format!("upgrade_height = 100000\nupgrade_binary = {CURRENT_BINARY:?}\n");
+    workspace.write_file(&config_path, keys + &config);
+    let mut process = workspace.spawn_command(&format!("node --config {config_path}"), "node.log");
+    process.wait_for_output("no final certificate at or above upgrade_height 100000");
+    assert!(!process.wait_for_exit().success() && read_format() == format);
 }
 
 #[test]
