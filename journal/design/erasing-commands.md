@@ -52,6 +52,6 @@ That argument was wrong for a backup that is extracted over the directory, and f
 
 The first version required the record to name wire version 8. A switch from 0.3.0 on processes still lost the key, because that release records 6 and its successor's version.
 
-## Remaining
+## Doubt
 
-A copy that shares a linked `secrets/` and has never been started leaves no trace, so erasing the original before that start erases both.
+Where the files allow both readings, as for a linked `secrets/` or a start by hand, the command [refuses](../bugs/128-doubtful-erasures.md).

@@ -37,7 +37,7 @@ pub use pelagic_storage::{
     select_anchor, transfer,
 };
 pub use pelagic_transport::Version;
-pub use protection::{check_host, disable_core_dumps, list_record_locations, prevent_swapping};
+pub use protection::{check_host, check_vault, disable_core_dumps, list_record_locations, prevent_swapping};
 pub use runtime::upgrade::{block_node_signals, is_stop_pending, is_stop_requested};
 
 /// Returns a generator seeded by the operating system.

@@ -11,7 +11,7 @@ use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Uns
 use std::path::{Path, PathBuf};
 
 use pelagic_storage::data_files::record_links;
-use pelagic_storage::{DataDirectory, Owner, RecordLocation, Wrapping, WrappingKeys};
+use pelagic_storage::{DataDirectory, KeyVault, Owner, RecordLocation, Wrapping, WrappingKeys};
 use rustix::fs::{Access, access};
 
 use self::file_systems::{find_volatile_file_system, is_mount_point};
@@ -102,6 +102,13 @@ pub fn check_host(config: &NodeConfig) -> Result<(), NodeError> {
     refuse_unerasable_storage(config)?;
     restrict_secret_files(config)?;
     list_record_locations(config).map(drop)
+}
+
+/// Checks that `wrapping_key_command` works. Version 0.4.0 does not wait for it at a switch, which loses the shares if the
+/// vault has lost their keys.
+pub fn check_vault(config: &NodeConfig) -> Result<(), NodeError> {
+    KeyCommand::new(&config.wrapping_key_command).map(|command| command.list_ids()).transpose()?;
+    Ok(())
 }
 
 /// Prepares the secrets of `directory` for use: erases the restored ones, and wraps or unwraps the others.

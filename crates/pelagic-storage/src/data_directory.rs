@@ -113,7 +113,8 @@ impl DataDirectory {
         wrapping: Wrapping,
     ) -> Result<(), FileError> {
         let switch = UpgradeRecord::read_from(&self.path)?.filter(|record| {
-            (record.get_wire_version()..record.get_next_wire_version()).contains(&WIRE_VERSION_0_4)
+            record.has_successor()
+                && (record.get_wire_version()..record.get_next_wire_version()).contains(&WIRE_VERSION_0_4)
         });
         self.secrets.open_secrets(owner, locations, wrapping, switch.as_ref())
     }

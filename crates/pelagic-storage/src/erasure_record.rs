@@ -20,12 +20,12 @@ use pelagic_types::secret_name::SecretName;
 use zeroize::Zeroizing;
 
 use self::entries::{Entries, FloorMark, find_ceremony};
-use crate::Owner;
 use crate::blobs::read_file;
 use crate::files::{Disk, FileError, allow_missing, append_suffix};
+use crate::{Owner, UpgradeRecord};
 
 const SUFFIXES: [&str; 2] = [".erased-v1.bin", ".erased-v1-copy.bin"];
-/// The name of the entry that ends [`ErasureRecord::unlist_switched_secrets`]. It has no content.
+/// The name of the entry that ends [`ErasureRecord::correct_earlier_list`]. It has no content.
 const SWITCH_ENTRY: &str = "switch from 0.4";
 
 type ReadResult = Result<Option<Vec<u8>>, FileError>;
@@ -182,25 +182,64 @@ impl ErasureRecord {
         Ok(())
     }
 
-    /// Durably removes the `secrets` of a directory that has switched from version 0.4.0 or earlier to a later one, but only once.
+    /// Corrects a list that only version 0.4.0 or earlier has written, whose `decommission` also listed the secrets of a copy.
     ///
-    /// Version 0.4.0's `decommission` also listed the secrets of a copy. Each secret that the protocol has erased stays listed:
-    /// one from before the switch is obsolete at its `certificate`, and any later erasure has ended this exception.
-    pub(crate) fn unlist_switched_secrets(
+    /// After a `switch` from such a version, it durably removes the `secrets` in use, but only once. Each secret that the
+    /// protocol has erased stays listed: one from before the switch is obsolete at its certificate, and any later erasure has
+    /// ended this exception. Fails if nothing shows whether a listed share is obsolete, since its erasure could lose the key.
+    pub(crate) fn correct_earlier_list(
         &mut self,
         secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
-        certificate: Option<&Certificate>,
+        switch: Option<&UpgradeRecord>,
     ) -> Result<(), FileError> {
         if self.contains_secret(SWITCH_ENTRY, &[]) {
             return Ok(());
         }
-        let first_ceremony = certificate.map(|certificate| find_first_live_ceremony(secrets, certificate));
+        let Some(switch) = switch else { return self.refuse_doubtful_share(secrets, None) };
+        let mut first_ceremony = None;
+        if let Some(Certificate { body, .. }) = switch.decode_certificate() {
+            first_ceremony = secrets.keys().find_map(|name| match SecretName::parse_name(name)? {
+                SecretName::Share { ceremony, root } if root.0 == body.transcript_root => Some(ceremony),
+                _ => None,
+            });
+            if first_ceremony.is_none() {
+                // No later sharing than the certificate's comes from an earlier log.
+                first_ceremony = Some(CeremonyId { log: ControlLogId::from_epoch(body.epoch), index: 0 });
+                self.refuse_doubtful_share(secrets, first_ceremony)?;
+            }
+        }
         for (name, content) in secrets {
             if find_ceremony(name).is_none_or(|ceremony| Some(ceremony) >= first_ceremony) {
                 self.remove_secret(name, content)?;
             }
         }
         self.add_secrets(&[(SWITCH_ENTRY, &[])], std::iter::empty())
+    }
+
+    /// Fails if one of `secrets` is a listed share that is below neither `first_ceremony` nor an unlisted floor.
+    fn refuse_doubtful_share(
+        &self,
+        secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
+        mut first_ceremony: Option<CeremonyId>,
+    ) -> Result<(), FileError> {
+        let mut newest_share = None;
+        for (name, content) in secrets {
+            match (SecretName::parse_name(name), self.contains_secret(name, content)) {
+                (Some(SecretName::Floor(floor)), false) => first_ceremony = first_ceremony.max(Some(floor)),
+                (Some(SecretName::Share { ceremony, .. }), true) => newest_share = Some((ceremony, name)),
+                _ => {}
+            }
+        }
+        let Some((_, name)) = newest_share.filter(|(ceremony, _)| Some(*ceremony) >= first_ceremony) else {
+            return Ok(());
+        };
+        let paths = Vec::from_iter(self.locations.iter().flat_map(RecordLocation::list_paths));
+        let reason = format!(
+            "an earlier release has listed {name} as erased, and nothing was changed. If data_directory was restored from a \
+             backup, overwrite and delete that file in secrets/, with `shred --remove`. If the validator last ran on it, and \
+             `decommission --force` has erased a copy, the share is live: delete those of {paths:?} that exist. Then restart"
+        );
+        Err(FileError::invalid(&paths[0], reason))
     }
 
     /// Makes both files of one location complete. It fails with the error of the first if no location permits that.
@@ -231,19 +270,6 @@ impl ErasureRecord {
         results.iter().flatten().flatten().for_each(|content| self.entries.merge_encoding(content));
         results
     }
-}
-
-/// Returns the ceremony of the share among `secrets` that `certificate` names. Without that share, returns the first
-/// ceremony of its epoch, since no later sharing comes from an earlier one.
-fn find_first_live_ceremony(
-    secrets: &BTreeMap<String, Zeroizing<Vec<u8>>>,
-    Certificate { body, .. }: &Certificate,
-) -> CeremonyId {
-    let ceremony = secrets.keys().find_map(|name| match SecretName::parse_name(name)? {
-        SecretName::Share { ceremony, root } if root.0 == body.transcript_root => Some(ceremony),
-        _ => None,
-    });
-    ceremony.unwrap_or(CeremonyId { log: ControlLogId::from_epoch(body.epoch), index: 0 })
 }
 
 fn require_readable_file(results: [ReadResult; 2]) -> Result<(), FileError> {

@@ -85,8 +85,8 @@ impl SecretDirectory {
     }
 
     /// Erases each secret that the record at `locations` lists, and converts the others for `wrapping`. Every later erasure
-    /// is added to that record. Restores the floor that it has retained. With the record of a `switch` from version
-    /// 0.4.0 or earlier, it first applies [`ErasureRecord::unlist_switched_secrets`].
+    /// is added to that record. Restores the floor that it has retained. It first applies
+    /// [`ErasureRecord::correct_earlier_list`], for which `switch` is the record of one from version 0.4.0 or earlier.
     pub(crate) fn open_secrets(
         &self,
         owner: Owner,
@@ -106,9 +106,7 @@ impl SecretDirectory {
                  restored or a crash interrupted its erasure, check wrapping_key_command"
             );
         }
-        if let Some(switch) = switch {
-            erasures.unlist_switched_secrets(&secrets, switch.decode_certificate().as_ref())?;
-        }
+        erasures.correct_earlier_list(&secrets, switch)?;
         for (name, content) in secrets {
             if erasures.contains_secret(&name, &content) {
                 tracing::warn!(

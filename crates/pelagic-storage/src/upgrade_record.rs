@@ -96,6 +96,11 @@ impl UpgradeRecord {
         self.next_wire_version.unwrap_or(self.get_wire_version().saturating_add(1))
     }
 
+    /// Returns whether the process that switched has written it, and not a successor that was started by hand.
+    pub(crate) fn has_successor(&self) -> bool {
+        self.next_wire_version.is_some()
+    }
+
     /// Returns the certificate of `final_height`, which is not verified.
     pub fn decode_certificate(&self) -> Option<Certificate> {
         Certificate::decode(&decode_hex(self.certificate.as_ref()?).ok()?).ok()

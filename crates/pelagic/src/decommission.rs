@@ -1,5 +1,6 @@
 //! `pelagic decommission`.
 
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -49,6 +50,9 @@ pub fn run_decommission(arguments: &DecommissionArguments) -> Result<()> {
         }
         _ => Fence::Decommissioned,
     };
+    if fence == Fence::Decommissioned && arguments.force {
+        refuse_linked_keys(directory)?;
+    }
     let _config_lock = arguments.config.lock_config()?;
     let _lock = stop_validator(&config, previous, fence)?;
     // A handoff may have reached the validator between its answer and its stop.
@@ -74,6 +78,18 @@ pub fn run_decommission(arguments: &DecommissionArguments) -> Result<()> {
              destroy them with wrapping_key_command.",
         );
     }
+    Ok(())
+}
+
+/// Fails if `secrets` is a link to a share or key. `cp -a` copies the link, and leaves no trace until the copy has started.
+fn refuse_linked_keys(directory: &Path) -> Result<()> {
+    let link = directory.join("secrets");
+    ensure!(
+        !link.is_symlink() || data_files::find_key(directory)?.is_none(),
+        "{0} is a link to secrets that a copy of the directory may use too; nothing was erased. If one does, remove only the \
+         link. Otherwise stop the validator, and run `shred --remove {0}/*`. Then repeat this command",
+        link.display()
+    );
     Ok(())
 }
 

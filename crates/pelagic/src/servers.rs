@@ -60,6 +60,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     config.finishes_genesis = arguments.finish_genesis;
     if arguments.check_host {
         pelagic_node::check_host(&config)?;
+        pelagic_node::check_vault(&config)?;
         println!("pelagic {} can run on this host", crate::upgrade::get_version());
         return Ok(());
     }

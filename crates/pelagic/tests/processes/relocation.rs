@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
 use pelagic_node::{NodeConfig, list_record_locations, transfer};
@@ -212,8 +212,7 @@ fn record_switch(network: &Network, height: u64) {
     let response = wait_until("the certificate is stored", TIMEOUT, || {
         Some(fetch_url(&url)).filter(|response| response.status == 200)
     });
-    let record =
-        json!({"final_height": height, "wire_version": 8, "certificate": hex::encode(response.body)});
+    let record = json!({"final_height": height, "wire_version": 8, "next_wire_version": 9, "certificate": hex::encode(response.body)});
     fs::write(network.nodes[0].data_directory.join("upgrade-v1.json"), record.to_string()).unwrap();
 }
 
@@ -289,19 +288,72 @@ fn switch_from_0_4_keeps_a_listed_share_and_a_later_restore_revives_none() {
     assert_backup_revives_no_share(network, |_| {});
 }
 
-/// A restored volume snapshot has the same files.
+#[track_caller]
+fn assert_start_is_refused(network: &Network, share_path: &Path) {
+    let mut process = network.nodes[0].restart();
+    process.wait_for_output("an earlier release has listed share-");
+    assert!(process.wait_for_exit().code() == Some(1) && share_path.exists());
+}
+
+/// A restored volume snapshot has the same files, so the operator decides.
 #[test]
-#[should_panic(expected = "the share is kept")]
-fn start_by_hand_keeps_a_share_that_0_4_has_listed() {
-    let network = create_network_with_listed_share(8, 9);
-    UpgradeRecord::delete_from(&network.nodes[0].data_directory).unwrap();
-    let share_path = network.list_files(0, "secrets", "share-").remove(0);
-    network.nodes[0].restart().wait_for_output("the validator started");
-    assert!(share_path.exists(), "the share is kept");
+fn start_by_hand_neither_erases_nor_uses_a_share_that_0_4_has_listed() {
+    for is_live in [true, false] {
+        let mut network = create_network_with_listed_share(8, 9);
+        UpgradeRecord::delete_from(&network.nodes[0].data_directory).unwrap();
+        let share_path = network.list_files(0, "secrets", "share-").remove(0);
+        (0..2).for_each(|_| assert_start_is_refused(&network, &share_path));
+        match is_live {
+            true => {
+                ERASURE_RECORDS.iter().for_each(|name| fs::remove_file(network.locate_file(0, name)).unwrap())
+            }
+            false => fs::remove_file(&share_path).unwrap(),
+        }
+        start_alone(&mut network);
+        assert_eq!(network.list_files(0, "secrets", "").len(), if is_live { 3 } else { 0 });
+        assert_eq!(share_path.exists(), is_live);
+    }
+}
+
+/// Version 0.4.0 was killed during the erasure, or a backup was extracted over the directory.
+#[test]
+fn start_by_hand_erases_a_listed_share_below_the_floor() {
+    let (mut network, share_path) = create_network_with_erased_share();
+    remove_switch_entry(&network.nodes[0].load_config());
+    copy_directory(&network, "backup/secrets/.", "data/secrets");
+    assert!(share_path.exists());
+    start_alone(&mut network);
+    assert!(!share_path.exists());
+}
+
+/// The share is one of a refresh, and the directory lacks that of the certificate, which may be earlier or later.
+#[test]
+fn switch_from_0_4_unlists_no_share_that_its_certificate_does_not_bound() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    network.kill_nodes([0]);
+    let share_path =
+        network.locate_file(0, format!("data/secrets/share-000000000001-0000-{}", "ab".repeat(32)));
+    let directory = DataDirectory::open(
+        &network.nodes[0].data_directory,
+        transfer::read_owner(&network.nodes[0].data_directory).unwrap(),
+    )
+    .unwrap();
+    directory
+        .erase_secret(&network.list_files(0, "secrets", "share-")[0].file_name().unwrap().to_string_lossy())
+        .unwrap();
+    directory.write_secret(&share_path.file_name().unwrap().to_string_lossy(), &[1; 32]).unwrap();
+    drop(directory);
+    copy_directory(&network, "data", "copy");
+    list_copy_as_erased(&NodeConfig {
+        data_directory: network.locate_file(0, "copy"),
+        ..network.nodes[0].load_config()
+    });
+    record_switch(&network, 1);
+    assert_start_is_refused(&network, &share_path);
 }
 
 #[test]
-#[should_panic(expected = "the copy has its share")]
 fn decommissioning_spares_the_linked_secrets_of_a_copy_that_has_never_started() {
     let mut network = Network::start(4);
     network.kill_nodes([0]);
@@ -310,18 +362,27 @@ fn decommissioning_spares_the_linked_secrets_of_a_copy_that_has_never_started() 
     std::os::unix::fs::symlink(&volume, &link).unwrap();
     copy_directory(&network, "data", "copy");
     let share_name = network.list_files(0, "secrets", "share-")[0].file_name().unwrap().to_owned();
-    network.workspace.build_command(&format!("decommission --force --config {OLD_CONFIG}")).output().unwrap();
-    assert!(network.locate_file(0, "copy/secrets").join(share_name).exists(), "the copy has its share");
+    let share_path = network.locate_file(0, "copy/secrets").join(share_name);
+    let command = format!("decommission --force --config {OLD_CONFIG}");
+    network.workspace.expect_failure(&command, 1, "a copy of the directory may use too");
+    assert!(share_path.exists() && !network.locate_file(0, "data/fence.json").exists());
+    fs::remove_file(&link).unwrap();
+    network.workspace.expect_success(&command);
+    assert!(share_path.exists());
 }
 
 /// Any backup of 0.4.0 may have the record of the switch to that release.
 #[test]
 fn switch_from_0_3_keeps_a_listed_share_only_if_it_skips_0_4() {
-    for (next_wire_version, is_kept) in [(8, false), (9, true)] {
+    for next_wire_version in [8, 9] {
         let network = create_network_with_listed_share(6, next_wire_version);
         let share_path = network.list_files(0, "secrets", "share-").remove(0);
-        network.nodes[0].restart().wait_for_output("the validator started");
-        assert_eq!(share_path.exists(), is_kept, "wire version {next_wire_version}");
+        if next_wire_version == 8 {
+            assert_start_is_refused(&network, &share_path);
+        } else {
+            network.nodes[0].restart().wait_for_output("the validator started");
+            assert!(share_path.exists());
+        }
     }
 }
 

@@ -235,6 +235,16 @@ fn stopping_member_refills_a_vault_that_has_just_lost_its_keys() {
     network.finalize_height(2);
 }
 
+/// Version 0.4.0 schedules no upgrade to a binary whose check fails.
+#[test]
+fn host_check_fails_while_the_vault_does() {
+    let (network, vault) = start_with_shared_vault();
+    let command = "node --check-host --config validator-0/node.toml";
+    network.workspace.expect_success(command);
+    fs::remove_dir_all(&vault).unwrap();
+    network.workspace.expect_failure(command, 1, "wrapping_key_command");
+}
+
 /// Like [`start_with_shared_vault`], with an upgrade at the next height.
 fn start_with_scheduled_upgrade() -> (Network, PathBuf) {
     let (mut network, vault) = start_with_shared_vault();
