@@ -16,4 +16,6 @@
 - **Cost.** A Prometheus on another host needs `operator_networks` for the metrics of single members.
 - **Still open:** a TCP proxy on the same host, without `client_url`. Its connections equal those of `pelagic members`. Only a credential could tell them apart, and
   the status page and Prometheus have none. A default of nobody would break the runbook's first diagnostic step on every host.
+- **Argued later, and not built.** The `Host` header: the proxy's client writes it. The user of the peer's socket: `socat` and `docker-proxy` run as root, like the operator. A token that `pelagic members` reads from a
+  Unix socket: it is safe, but `curl`, the status page and Prometheus would then need an option on every host, to protect those that have a proxy and no `client_url`.
 - **Tests.** `node_takes_only_loopback_addresses_for_operators`. `shows_health_of_members_to_no_client_of_a_local_tcp_proxy` is expected to fail.

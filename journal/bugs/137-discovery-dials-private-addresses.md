@@ -12,6 +12,21 @@
 | Private or loopback ones if over two thirds of the committee's peer addresses are | chosen: a dishonest third can neither cause nor prevent it |
 
 **Cost.** Up to 32 lookups per changed list. A relay that cannot resolve the peer addresses of a private committee must list its validators with `--upstream`.
-In a committee that is private, a member can still name any private address. `validators-v1.json` gains an optional field; for a file without it, see `new-upgraded-relay-refuses-stored-validators.md`.
+`validators-v1.json` gains an optional field; for a file without it, see `new-upgraded-relay-refuses-stored-validators.md`.
 
 **Tests.** `member_of_a_remote_committee_cannot_name_a_service_of_the_relays_host`, and those of `address_scope.rs`.
+
+## A private committee
+
+A member could still name any private address, and so reach every network to which the relay has a route.
+
+| option | verdict |
+| --- | --- |
+| Only the host of the member's own peer address | The member chooses that too, and a host name can resolve to any address at any time. |
+| The smallest network with over two thirds of a sample of 32 | A dishonest third exceeds a third of that sample in nearly half of the draws, and then widens the network. |
+| **The same for all members that resolve within 2 s** | Chosen. It lies within any network that contains the correct members. |
+
+**Cost.** Up to 1,000 lookups per changed list of a private committee, 32 at a time. A validator whose client API is outside that network is no longer discovered.
+**Still open:** another host of that same network. Only a connection shows whether a validator listens there.
+
+**Tests.** `member_of_a_private_committee_cannot_name_another_private_network`. `member_of_a_private_committee_cannot_name_another_host_of_its_network` is expected to fail.

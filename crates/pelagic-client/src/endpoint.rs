@@ -108,18 +108,21 @@ impl Endpoint {
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .build(create_connector(&base_url.text, TcpConnector::new(address_filter)));
+            .build(create_connector(&base_url.text, TcpConnector::new(address_filter.clone())));
         Self { base_url, address_filter, pool: Arc::new(pool) }
     }
 
     /// Returns the same endpoint with connections of its own, for use on another async runtime.
     pub fn clone_with_new_pool(&self) -> Self {
-        Self::new(Arc::clone(&self.base_url), self.address_filter)
+        Self::new(Arc::clone(&self.base_url), self.address_filter.clone())
     }
 
     /// Returns the same endpoint, which connects only while every address of its host `is_allowed`.
-    pub fn restrict_addresses(self, is_allowed: fn(std::net::IpAddr) -> bool) -> Self {
-        Self::new(self.base_url, Some(is_allowed))
+    pub fn restrict_addresses(
+        self,
+        is_allowed: impl Fn(std::net::IpAddr) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self::new(self.base_url, Some(Arc::new(is_allowed)))
     }
 
     /// Returns the secret value of the `Authorization` header, if the URL has credentials.

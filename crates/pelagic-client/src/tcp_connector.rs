@@ -16,7 +16,7 @@ use tokio::task::{AbortHandle, spawn_blocking};
 type Lookup = Shared<BoxFuture<'static, Result<Vec<SocketAddr>, Arc<io::Error>>>>;
 
 /// Returns whether a connection to an address is allowed.
-pub(crate) type AddressFilter = fn(IpAddr) -> bool;
+pub(crate) type AddressFilter = Arc<dyn Fn(IpAddr) -> bool + Send + Sync>;
 
 /// Connects to one endpoint, so every URI must have the same host and port.
 #[derive(Clone, Default)]

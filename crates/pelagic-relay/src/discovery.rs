@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::address_scope::{Scope, resolve_committee_scope};
+use crate::address_scope::{CommitteeScope, resolve_committee_scope};
 use crate::disk::access_disk;
 use crate::epochs::{find_last_body, validate_document};
 use crate::freshness::UpstreamId;
@@ -54,7 +54,7 @@ struct Candidates {
     epoch: u64,
     urls: BTreeSet<String>,
     /// That of the committee. Releases up to 0.4.0 stored none.
-    scope: Option<Scope>,
+    scope: Option<CommitteeScope>,
 }
 
 /// An upstream's last answer that was verified. The same one needs no further download of the epoch's document.
@@ -174,8 +174,13 @@ impl Discovery {
         };
         let endpoint = fastrand::choice(Vec::from_iter(endpoints.filter(is_unused)))?;
         *self.last_addition_time.lock() = now;
-        let filter = candidates.scope.unwrap_or_default().get_filter();
-        Some(store.upstreams.add_upstream(endpoint.restrict_addresses(filter), true))
+        let scope = candidates.scope.clone().unwrap_or_default();
+        Some(
+            store.upstreams.add_upstream(
+                endpoint.restrict_addresses(move |address| scope.allows_address(address)),
+                true,
+            ),
+        )
     }
 
     /// Learns the client URLs that `upstream` knows, in each epoch and at intervals.
@@ -207,14 +212,14 @@ impl Discovery {
     }
 
     /// An upstream can only add to the candidates of an epoch, so a dishonest one hides none of another's.
-    async fn record_candidates(&self, epoch: u64, urls: Vec<String>, scope: Option<Scope>) {
+    async fn record_candidates(&self, epoch: u64, urls: Vec<String>, scope: Option<CommitteeScope>) {
         let contents = {
             let mut candidates = self.candidates.lock();
             if urls.is_empty() || epoch < candidates.epoch {
                 return;
             }
             candidates.add_urls(epoch, urls);
-            candidates.scope = scope.or(candidates.scope);
+            candidates.scope = scope.or(candidates.scope.take());
             serde_json::to_vec(&*candidates).expect("strings and integers serialize")
         };
         // Two writers would share a temporary file.
@@ -244,7 +249,7 @@ async fn fetch_verified_urls(
     upstream: &Upstream,
     epoch: u64,
     last_listing: &mut Option<Listing>,
-) -> Option<(Vec<String>, Option<Scope>)> {
+) -> Option<(Vec<String>, Option<CommitteeScope>)> {
     let document = upstream.endpoint.fetch_json(CLIENT_URLS_PATH, REFRESH_TIMEOUT).await.ok()?;
     let mut urls =
         ClientUrls::deserialize(document).ok().filter(|urls| !urls.client_urls.is_empty())?.client_urls;
@@ -280,7 +285,7 @@ async fn fetch_verified_urls(
             tracing::warn!(epoch, "too few peer addresses resolve; discovery may refuse private validators");
         });
     }
-    *last_listing = scope.map(|_| listing);
+    *last_listing = scope.is_some().then_some(listing);
     Some((urls, scope))
 }
 
@@ -340,10 +345,16 @@ mod tests {
 
         let directory = tempfile::tempdir().unwrap();
         for (mut file, expected) in [
-            (json!({"urls": ["http://10.0.0.1:1", "https://10.0.0.2", "http://[fd00::1]"]}), Scope::Private),
-            (json!({"urls": ["http://127.0.0.1:1", "http://192.0.2.1", "http://192.0.2.2"]}), Scope::Public),
-            (json!({"urls": ["http://127.0.0.1:1"], "scope": "public"}), Scope::Public),
-            (json!({"urls": []}), Scope::Public),
+            (
+                json!({"urls": ["http://10.0.0.1:1", "https://10.0.0.2", "http://10.0.0.3", "http://[fd00::1]"]}),
+                CommitteeScope::Private(vec!["10.0.0.0/24".parse().unwrap()]),
+            ),
+            (
+                json!({"urls": ["http://127.0.0.1:1", "http://192.0.2.1", "http://192.0.2.2"]}),
+                CommitteeScope::Public,
+            ),
+            (json!({"urls": ["http://127.0.0.1:1"], "scope": "public"}), CommitteeScope::Public),
+            (json!({"urls": []}), CommitteeScope::Public),
         ] {
             file["epoch"] = 0.into();
             std::fs::write(directory.path().join(CANDIDATES_FILE), file.to_string()).unwrap();
