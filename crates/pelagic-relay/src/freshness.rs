@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use pelagic_certificate::TrustAnchor;
 use pelagic_progress::{ChallengeQueue, MAX_NONCE_COUNT, Nonce, Progress, ProgressRequest, QueueLimits};
 
+use crate::pauses::Pauses;
+
 /// How long an upstream stays live without a new claim that it follows the chain.
 pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an upstream may trail this relay, and still be live.
@@ -40,6 +42,7 @@ pub(crate) struct Freshness {
     /// The highest durable height.
     final_height: Option<u64>,
     advanced_at: Option<Instant>,
+    pauses: Pauses,
     /// For each advance within [`MAX_LAG`], its time and the preceding height.
     recent_advances: VecDeque<(Instant, Option<u64>)>,
     upstreams: BTreeMap<UpstreamId, Claims>,
@@ -83,6 +86,7 @@ impl Freshness {
             started_at: now,
             final_height,
             advanced_at: None,
+            pauses: Pauses::default(),
             recent_advances: VecDeque::new(),
             upstreams: BTreeMap::new(),
         }
@@ -99,6 +103,9 @@ impl Freshness {
             return;
         }
         self.expire_advances(now);
+        if let Some(advanced_at) = self.advanced_at {
+            self.pauses.record_pause(now.saturating_duration_since(advanced_at));
+        }
         self.recent_advances.push_back((now, self.final_height));
         (self.final_height, self.advanced_at) = (Some(height), Some(now));
         self.upstreams.values_mut().for_each(|claims| claims.apply_pending(Some(height), now));
@@ -216,6 +223,11 @@ impl Freshness {
     /// Returns the time since the final height advanced, or since the start.
     pub(crate) fn compute_final_height_age(&self, now: Instant) -> Duration {
         now - self.advanced_at.unwrap_or(self.started_at)
+    }
+
+    /// See [`Pauses::compute_usual_pause`].
+    pub(crate) fn compute_usual_pause(&self) -> Duration {
+        self.pauses.compute_usual_pause()
     }
 
     fn find_live_time(&self) -> Option<Instant> {

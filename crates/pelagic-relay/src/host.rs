@@ -37,6 +37,7 @@ struct Snapshot {
     has_caught_up: bool,
     final_height: Option<u64>,
     final_height_age: Duration,
+    usual_pause: Duration,
     upstream_age: Duration,
     live_age_ms: Option<u64>,
     /// Each upstream, and whether it is live.
@@ -54,7 +55,7 @@ impl Snapshot {
 
     fn find_forwarded_status(&self) -> Option<UpstreamStatus> {
         let statuses = self.iterate_live_upstreams().filter_map(|upstream| upstream.status.lock().clone());
-        select_status(statuses, self.final_height_age)
+        select_status(statuses, self.final_height_age, self.usual_pause)
     }
 }
 
@@ -86,6 +87,7 @@ impl RelayHost {
             has_caught_up: freshness.has_caught_up(),
             final_height: freshness.get_final_height(),
             final_height_age: freshness.compute_final_height_age(now),
+            usual_pause: freshness.compute_usual_pause(),
             upstream_age: freshness.compute_upstream_age(now),
             live_age_ms: freshness.compute_live_age_ms(now),
             upstreams: upstreams.into_iter().map(add_liveness).collect(),

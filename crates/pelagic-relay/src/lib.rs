@@ -27,6 +27,7 @@ mod host;
 mod monitor;
 mod options;
 mod pages;
+mod pauses;
 mod relay;
 mod retention;
 mod segments;

@@ -27,6 +27,8 @@ const FORWARDED_FIELDS: [&str; 11] = [
 pub(crate) const MAX_STATUS_SIZE: usize = 12 << 20;
 /// Bounds the time by which an upstream can delay the alert for a stale relay. It covers two Ethereum epochs.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(900);
+/// A block interval is false if the usual pause exceeds it by more. The status page reports a stall at [`LIVENESS_TIMEOUT`].
+const MAX_PAUSE_EXCESS: Duration = Duration::from_secs(2);
 /// Each validator estimates `genesis_time_ms` from the arrival of its own blocks, so honest values differ.
 const GENESIS_TOLERANCE_MS: u64 = 2000;
 /// The problem of a relay with no live upstream.
@@ -109,26 +111,30 @@ impl UpstreamStatus {
 
 /// Returns what to forward of the live upstreams' `statuses`.
 ///
-/// The schedule decides whether the status page shows a stall, so no single upstream may stretch or shift it. The rest
-/// is that of the first status. A validator also reports the faults of its own chain node, so one with problems is
+/// The schedule decides whether the status page shows a stall, so no single upstream may stretch or shift it. Where the
+/// two medians of the block interval differ, the relay's own `usual_pause` between heights decides.
+/// The rest is that of the first status. A validator also reports the faults of its own chain node, so one with problems is
 /// preferred only if `final_height_age` shows a stall.
 pub(crate) fn select_status(
     statuses: impl Iterator<Item = Arc<UpstreamStatus>>,
     final_height_age: Duration,
+    usual_pause: Duration,
 ) -> Option<UpstreamStatus> {
     let statuses = Vec::from_iter(
         statuses
             .filter(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty()),
     );
     let get_number = |status: &UpstreamStatus, field: &str| status.forwarded_fields.get(field)?.as_u64();
-    let find_lower_median = |field| {
+    let find_medians = |field| {
         let mut values = Vec::from_iter(statuses.iter().filter_map(|status| get_number(status, field)));
         values.sort_unstable();
-        values.get(values.len().saturating_sub(1) / 2).copied()
+        Some((values[values.len().checked_sub(1)? / 2], values[values.len() / 2]))
     };
-    let round_interval_ms = find_lower_median("round_interval_ms");
-    let max_block_interval_ms = find_lower_median("max_block_interval_ms")
-        .map(|value| value.min(MAX_BLOCK_INTERVAL.as_millis() as u64));
+    let round_interval_ms = find_medians("round_interval_ms").map(|(lower, _)| lower);
+    let max_block_interval_ms = find_medians("max_block_interval_ms").map(|(lower, upper)| {
+        let is_refuted = usual_pause > Duration::from_millis(lower).saturating_add(MAX_PAUSE_EXCESS);
+        if is_refuted { upper } else { lower }.min(MAX_BLOCK_INTERVAL.as_millis() as u64)
+    });
     let mut schedules = Vec::from_iter(statuses.iter().filter_map(|status| {
         Some((get_number(status, "genesis_time_ms")?, get_number(status, "round_interval_ms")))
     }));
@@ -182,18 +188,36 @@ mod tests {
                 if hides_genesis && honest_count == 1 {
                     expected.as_object_mut().unwrap().remove("genesis_time_ms");
                 }
-                let actual = select_status(statuses, Duration::ZERO).unwrap().forwarded_fields;
+                let actual =
+                    select_status(statuses, Duration::ZERO, Duration::ZERO).unwrap().forwarded_fields;
                 assert_eq!(Value::from(actual), expected, "{field} beside {honest_count} honest upstreams");
             }
         }
     }
 
     #[test]
+    fn one_of_two_upstreams_can_neither_shorten_nor_stretch_the_block_interval() {
+        for (honest_ms, false_ms) in [(384_000, 0), (12_000, 500), (384_000, 900_000), (500, 384_000)] {
+            let statuses = [false_ms, honest_ms].map(|interval_ms| {
+                Arc::new(UpstreamStatus::new(&json!({"max_block_interval_ms": interval_ms})))
+            });
+            let usual_pause = Duration::from_millis(honest_ms + 100);
+            let status = select_status(statuses.into_iter(), Duration::ZERO, usual_pause).unwrap();
+            assert_eq!(
+                status.get_max_block_interval(),
+                Duration::from_millis(honest_ms),
+                "beside {false_ms}"
+            );
+        }
+    }
+
+    /// Until the relay has seen two pauses, this equals an honest upstream with 0, beside one that hides a stall.
+    #[test]
     #[should_panic(expected = "known issue")]
-    fn one_of_two_upstreams_cannot_shorten_the_block_interval() {
+    fn one_of_two_upstreams_cannot_shorten_the_block_interval_of_a_new_relay() {
         let statuses = [0, 384_000]
             .map(|interval_ms| Arc::new(UpstreamStatus::new(&json!({"max_block_interval_ms": interval_ms}))));
-        let status = select_status(statuses.into_iter(), Duration::ZERO).unwrap();
+        let status = select_status(statuses.into_iter(), Duration::ZERO, Duration::ZERO).unwrap();
         assert_eq!(status.get_max_block_interval(), Duration::from_secs(384), "known issue");
     }
 
@@ -209,7 +233,7 @@ mod tests {
             let statuses = estimates_ms.iter().map(|time_ms| {
                 Arc::new(UpstreamStatus::new(&json!({"genesis_time_ms": time_ms, "round_interval_ms": 500})))
             });
-            let fields = select_status(statuses, Duration::ZERO).unwrap().forwarded_fields;
+            let fields = select_status(statuses, Duration::ZERO, Duration::ZERO).unwrap().forwarded_fields;
             assert_eq!(fields.get("genesis_time_ms").and_then(Value::as_u64), expected, "{estimates_ms:?}");
         }
     }
