@@ -7,6 +7,6 @@
 **Fix.** A relay keeps up to 1,024, from the descriptors that `--max-connections` leaves. An evicted connection is closed without a status, after which an `EventSource` reconnects.
 
 **Cost.** The default `--max-connections` falls by a sixteenth, at most by 992. An evicted client sees a closed connection instead of `Retry-After`.
-A monitor still loses its request if 1,024 others connect before it arrives; a validator keeps 32.
+A monitor still loses its request if 1,024 others connect before it arrives. A validator kept 32 at first, and now also keeps up to 1,024, from the descriptors that its other limits leave.
 
-**Tests.** `full_relay_answers_a_monitor_whose_request_trails_many_connections`, `evicted_connection_gets_no_status`.
+**Tests.** `full_relay_answers_a_monitor_whose_request_trails_many_connections`, `full_validator_answers_a_monitor_whose_request_trails_many_connections`, `evicted_connection_gets_no_status`.

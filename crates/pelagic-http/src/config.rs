@@ -70,6 +70,7 @@ impl ServerConfig {
         Self {
             niceness_increment: 5,
             max_connections: 1024,
+            max_excess_connections: const { NonZeroUsize::new(1024).unwrap() },
             // A balancer or a container runtime forwards the public from a private address.
             operator_networks: LOOPBACK_NETWORKS.to_vec(),
             range_cache_bytes: 0,

@@ -239,11 +239,10 @@ fn evicted_connection_gets_no_status() {
     }
 }
 
-/// A validator keeps the default `max_excess_connections`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn full_validator_answers_a_monitor_whose_request_trails_many_connections() {
-    let origin = start_origin(|config| config.max_connections = 0);
+    let origin =
+        start_origin(|config| *config = ServerConfig { max_connections: 0, ..ServerConfig::for_node() });
     let connect_socket = || TcpStream::connect(origin.server.get_local_address()).unwrap();
     let (mut monitor, _idle_sockets) = (connect_socket(), [(); 100].map(|()| connect_socket()));
     let mut response = String::new();
@@ -253,5 +252,5 @@ fn full_validator_answers_a_monitor_whose_request_trails_many_connections() {
             .write_all(b"GET /healthz HTTP/1.1\r\n\r\n")
             .and_then(|()| socket.read_to_string(&mut response));
     }
-    assert!(response.starts_with("HTTP/1.1 200"), "known issue: the response is {response:?}");
+    assert!(response.starts_with("HTTP/1.1 200"), "the response is {response:?}");
 }

@@ -1,13 +1,18 @@
 //! Divides the limit on open files, so that no number of connections leaves storage without a descriptor.
 
+use std::num::NonZeroUsize;
+
 use pelagic_certificate::MAX_COMMITTEE_SIZE;
+use pelagic_http::ServerConfig;
 use pelagic_transport::SocketLimits;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::NodeError;
 
-/// For files, listeners, event loops, probes, and the connections that the client API is refusing.
+/// For files, listeners, event loops, probes, and [`MIN_EXCESS_COUNT`].
 const RESERVED_COUNT: usize = 192;
+/// The fewest connections beyond the client API's limit that may await their answer, as a health check does.
+const MIN_EXCESS_COUNT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 /// For both lanes, one further connection attempt, and the next committee's joiners, duplicate connections and lookups.
 const COUNT_PER_MEMBER: usize = 5;
 /// The fewest descriptors with which the limits below are usable.
@@ -21,6 +26,8 @@ const RETAINED_STREAM_COUNT: usize = 32;
 pub(crate) struct ConnectionLimits {
     pub(crate) peers: SocketLimits,
     pub(crate) client_connections: usize,
+    /// It gets only the descriptors that the other limits leave.
+    pub(crate) excess_client_connections: NonZeroUsize,
     pub(crate) chain_connections: usize,
     /// The size of the largest committee that has descriptors reserved.
     member_capacity: usize,
@@ -53,6 +60,9 @@ impl ConnectionLimits {
                 retained_streams: RETAINED_STREAM_COUNT,
             },
             client_connections,
+            excess_client_connections: MIN_EXCESS_COUNT
+                .saturating_add(file_limit - reserved_count - shared_count)
+                .min(ServerConfig::for_node().max_excess_connections),
             chain_connections,
             member_capacity,
         })
@@ -82,6 +92,14 @@ mod tests {
         let message = ConnectionLimits::compute(1024, 400, 0).unwrap_err().to_string();
         assert!(message.contains("1024") && message.contains("2448"), "{message}");
         assert_eq!(ConnectionLimits::compute(usize::MAX, 400, 0).unwrap().peers.non_members, 128);
+    }
+
+    #[test]
+    fn spare_descriptors_let_more_health_checks_wait() {
+        for (file_limit, member_count, expected) in [(2448, 400, 32), (16_384, 1000, 1024)] {
+            let limits = ConnectionLimits::compute(file_limit, member_count, 0).unwrap();
+            assert_eq!(limits.excess_client_connections.get(), expected, "file_limit {file_limit}");
+        }
     }
 
     #[test]

@@ -19,6 +19,7 @@ use super::local_state::LocalState;
 use crate::api::chain_clock::ChainClock;
 use crate::api::client::ClientApiHost;
 use crate::api::rosters::Rosters;
+use crate::descriptors::ConnectionLimits;
 use crate::diagnostics::{ChainFeed, HealthMonitor, MemberProber};
 use crate::runtime::challenges::Challenges;
 use crate::runtime::commands::DriverHandle;
@@ -165,7 +166,7 @@ impl<'a> Services<'a> {
     pub(super) fn start_client_api(
         &self,
         listener: TcpListener,
-        max_connections: usize,
+        limits: &ConnectionLimits,
         monitor: &Arc<PeerMonitor>,
         upgrade_problems: watch::Receiver<UpgradeProblems>,
     ) -> io::Result<Arc<Server>> {
@@ -197,7 +198,11 @@ impl<'a> Services<'a> {
             credentials: self.credentials.clone(),
             read_lock: Default::default(),
         };
-        let server_config = ServerConfig { max_connections, ..self.config.build_server_config() };
+        let server_config = ServerConfig {
+            max_connections: limits.client_connections,
+            max_excess_connections: limits.excess_client_connections,
+            ..self.config.build_server_config()
+        };
         let server = Arc::new(Server::start(listener, server_config, Arc::new(host))?);
         if let Some(history) = local.directory.get_history() {
             server.attach_history(history.clone());
