@@ -179,7 +179,7 @@ pub enum Overload {
     LargeHandoff,
     /// Four extra blocks for 10 members on links of 0.5 Mbit/s.
     LinkBurst,
-    /// The same on processors that the usual load uses to 50%.
+    /// The same on processors that the usual load uses to 74%.
     ProcessorBurst,
     /// The member that completes the quorum returns at 1 Mbit/s, 3,000 heights behind.
     CatchUp,
@@ -296,7 +296,7 @@ impl Overload {
                 let mut simulation = start_chain(parameters);
                 match self {
                     Self::LinkBurst => simulation.parameters.get_hardware().link = Link::new(500_000),
-                    _ => limit_capacity(&mut simulation, Resource::Processor, 0.5),
+                    _ => limit_capacity(&mut simulation, Resource::Processor, 0.74),
                 }
                 simulation.advance_time(WARM_UP_ROUND_COUNT * simulation.genesis.schedule.round_interval);
                 simulation.withhold_blocks(4);

@@ -98,6 +98,7 @@ pub(crate) struct CongestionSignal {
 struct Cache {
     shared_delay: CachedDelay<()>,
     quorum_delay: CachedDelay<(usize, Duration)>,
+    base_round_trip: CachedDelay<usize>,
 }
 
 impl CongestionSignal {
@@ -235,6 +236,15 @@ impl CongestionSignal {
             path.get_queueing_delay().min(limit) + path.base.get_minimum().saturating_sub(max_base)
         }));
         if delays.len() < peer_count { median } else { *delays.select_nth_unstable(peer_count - 1).1 }
+    }
+
+    /// Returns the base round trip within which `peer_count` peers lie, or zero if fewer were sampled.
+    pub fn select_base_round_trip(&self, now: Duration, peer_count: usize) -> Duration {
+        self.cache.base_round_trip.get_or_compute(now, peer_count, || {
+            let mut round_trips = Vec::from_iter(self.paths.values().map(|path| path.base.get_minimum()));
+            let index = peer_count.checked_sub(1).filter(|index| *index < round_trips.len());
+            index.map_or(Duration::ZERO, |index| *round_trips.select_nth_unstable(index).1)
+        })
     }
 
     fn iterate_member_paths(&self) -> impl Iterator<Item = &Path> {

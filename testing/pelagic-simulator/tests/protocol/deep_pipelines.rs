@@ -50,6 +50,24 @@ fn assert_timely_after_brief_losses(parameters: Parameters) {
     }
 }
 
+/// Every packet takes a second for 8 s, which saturates the members. Afterward no round trip exceeds `max_round_trip`.
+#[test]
+fn saturation_ends_under_jitter_and_loss() {
+    let round_trip = Duration::from_millis(40);
+    let mut simulation = start_exact_quorum(Parameters {
+        round_interval_ms: 100,
+        max_latency: round_trip,
+        ..Parameters::new_with_hardware(0, 13)
+    });
+    let hardware = simulation.parameters.get_hardware();
+    (hardware.max_jitter, hardware.loss_probability) = (Duration::from_millis(100), 0.02);
+    simulation.advance_time(Duration::from_secs(10));
+    simulation.parameters.max_latency = Duration::from_secs(2);
+    simulation.advance_time(Duration::from_secs(8));
+    simulation.parameters.max_latency = round_trip;
+    assert_burst_drains(&mut simulation, 0, Duration::from_secs(40));
+}
+
 #[test]
 fn loss_of_a_second_delays_no_later_height_in_three_regions() {
     assert_timely_after_brief_losses(Parameters::new_with_round_interval(0, 7, 20));

@@ -36,3 +36,4 @@ mod slow_signers;
 mod stalling_sources;
 mod support;
 mod trials;
+mod usual_costs;

@@ -26,7 +26,7 @@ fn backlog_drains_on_a_busy_link() {
 }
 
 #[test]
-fn backlog_drains_on_a_half_used_processor() {
+fn backlog_drains_on_a_busy_processor() {
     assert_backlog_drains(Overload::ProcessorBurst);
 }
 

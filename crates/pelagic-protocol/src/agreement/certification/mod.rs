@@ -173,7 +173,14 @@ impl Certifier {
                     self.collector.offer_outcomes(context, [sender], position, subject.get_step());
                 }
                 if let Some(index) = sender_index {
-                    self.collector.record_sources(context, position, subject.get_step(), index, &sources);
+                    self.collector.record_sources(
+                        context,
+                        position,
+                        subject.get_step(),
+                        index,
+                        &sources,
+                        is_retry,
+                    );
                     self.collector.add_signature(context, index, subject, signature);
                 }
                 return Ok(());

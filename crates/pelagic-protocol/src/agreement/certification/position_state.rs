@@ -385,8 +385,14 @@ impl PositionState {
         self.variants = Variants::default();
         let (position, attempt) = (instance.id.get_position(), self.pacemaker.get_attempt());
         context.report_event(Event::Retried { attempt });
+        // A log entry has no timeout that would make it wide, so its first attempt does only that.
+        let is_entry = matches!(position, Position::Entry(_));
+        if is_entry {
+            collector.widen_position(position);
+        }
         // The tickets of the others suffice, if this member cannot sign or errs about a queue.
         if !self.has_signed(step)
+            || is_entry && attempt == 1
             || is_backlogged(context) && !self.has_failed_attempt()
             || !collector.may_add_targets(context, position)
         {

@@ -37,8 +37,6 @@ pub(super) struct Collection {
     pub outcomes: Outcomes,
     /// Whether this validator sends its signatures to all ranked collectors, and asks each for its outcomes (C7).
     pub is_wide: bool,
-    /// Whether every collector sends its outcomes to every member, as at a log entry.
-    pub is_public: bool,
     /// Whether several lower heights had no outcome when this position opened.
     pub is_queued: bool,
     pub awaited: Option<AwaitedOutcome>,
@@ -93,7 +91,6 @@ pub(super) fn get_block_vote(subject: &Subject) -> Option<(Height, View)> {
 
 impl Collection {
     pub fn new(context: &Context, position: Position, committee: &Arc<Committee>) -> Self {
-        let is_entry = matches!(position, Position::Entry(_));
         Self {
             position,
             committee: committee.clone(),
@@ -101,8 +98,7 @@ impl Collection {
             targets: Targets::new(context, position, committee),
             pool: Pool::default(),
             outcomes: Outcomes::default(),
-            is_wide: is_entry,
-            is_public: is_entry,
+            is_wide: false,
             is_queued: false,
             awaited: None,
             signed_step: None,
@@ -113,6 +109,11 @@ impl Collection {
             ticket: None,
             next_backup_notice_at: None,
         }
+    }
+
+    /// Returns whether every collector sends its outcomes to every member, as at a wide log entry (C4).
+    pub fn is_public(&self) -> bool {
+        self.is_wide && matches!(self.position, Position::Entry(_))
     }
 
     /// Returns whether `subject` belongs to `step`, and to no earlier view than this validator's.

@@ -73,8 +73,7 @@ pub(crate) struct Collector {
     slow_signer_until: Duration,
     /// Whether the present lag has shown that capacity limits it, and not the round trips.
     is_saturated: bool,
-    /// When the queueing delay last exceeded half of `max_round_trip`.
-    queued_at: Duration,
+    saturated_until: Duration,
     /// When a height last became final.
     finalized_at: Duration,
 }
@@ -98,8 +97,11 @@ impl Collector {
                         && collection.outcomes.broadcasts.iter().all(Option::is_none)
                 });
             let is_queued = queued_heights.nth(MIN_QUEUED_HEIGHT_COUNT - 1).is_some();
-            self.collections
-                .insert(position, Collection { is_queued, ..Collection::new(context, position, committee) });
+            let is_wide = matches!(position, Position::Entry(_))
+                && self.standing.iterate_indices(Step::Vote, committee).next().is_none();
+            let collection =
+                Collection { is_queued, is_wide, ..Collection::new(context, position, committee) };
+            self.collections.insert(position, collection);
         }
     }
 
@@ -114,16 +116,16 @@ impl Collector {
         }
     }
 
-    /// A saturation outlasts its queue, which the sole collectors hide from the probes. It must still end, since it has no
-    /// second copies, and so random loss alone could sustain its lag (C10).
+    /// A saturation outlasts its queue, which the sole collectors hide from the probes. It has no second copies, so random
+    /// loss alone could sustain its lag. Only a delay above `max_round_trip`, which no jitter or route explains, renews it (C10).
     pub fn update_saturation(&mut self, context: &Context) {
-        let (delay, max_round_trip) = (compute_queueing_delay(context), context.config.max_round_trip);
-        if delay > max_round_trip / 2 {
-            self.queued_at = context.now;
+        let max_round_trip = context.config.max_round_trip;
+        if !context.is_lagging() {
+            self.saturated_until = Duration::ZERO;
+        } else if compute_queueing_delay(context) > max_round_trip {
+            self.saturated_until = context.now + max_round_trip * SATURATION_ROUND_TRIP_COUNT;
         }
-        let has_recent_queue = context.now < self.queued_at + max_round_trip * SATURATION_ROUND_TRIP_COUNT;
-        self.is_saturated =
-            context.is_lagging() && (self.is_saturated && has_recent_queue || delay > max_round_trip);
+        self.is_saturated = context.now < self.saturated_until;
     }
 
     pub fn is_saturated(&self) -> bool {

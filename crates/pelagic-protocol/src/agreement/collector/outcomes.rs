@@ -19,15 +19,16 @@ fn is_absent(context: &Context, peer: &PeerId) -> bool {
     context.find_base_round_trip(peer).is_some() && !context.is_responsive(peer)
 }
 
-/// Returns whether `position` is the last height of its epoch.
-fn is_handoff(context: &Context, position: Position) -> bool {
+/// Returns whether a joiner cannot proceed without `position`: a log entry, or the last height of an epoch.
+fn is_needed_by_joiners(context: &Context, position: Position) -> bool {
+    let Position::Height(Height(height)) = position else { return true };
     let schedule = context.genesis.schedule;
-    matches!(position, Position::Height(Height(height)) if height == schedule.compute_handoff_height(schedule.compute_epoch(height)))
+    height == schedule.compute_handoff_height(schedule.compute_epoch(height))
 }
 
 impl Collector {
     /// Takes in the `sources` that member `sender` has named with a signature of `step`. If the outcome has left without
-    /// it, it gets that now.
+    /// it, it gets that now, unless its signature `is_retry`, which has been answered already.
     pub fn record_sources(
         &mut self,
         context: &mut Context,
@@ -35,9 +36,12 @@ impl Collector {
         step: Step,
         sender: u16,
         sources: &[u16],
+        is_retry: bool,
     ) {
         let Some(collection) = self.collections.get_mut(&position) else { return };
-        let Position::Height(height) = position else { return };
+        let Position::Height(height) = position else {
+            return collection.outcomes.requesters.extend(sources.is_empty().then_some(sender));
+        };
         self.subscriptions.record_sources(context.now, &collection.committee, height, step, sender, sources);
         let broadcast = if sources.is_empty() {
             // A random recipient of a retry only answers it.
@@ -52,7 +56,7 @@ impl Collector {
             collection.outcomes.subscribers[step as usize].extend(is_named.then_some(sender));
             collection.outcomes.broadcasts[step as usize].as_mut().filter(|_| is_named)
         };
-        if let Some(broadcast) = broadcast {
+        if let Some(broadcast) = broadcast.filter(|_| !is_retry) {
             broadcast.send_outcome(context, &collection.committee, [sender], []);
         }
     }
@@ -75,28 +79,29 @@ impl Collector {
         }
         // The attempts that precede the reserves may have used up the budget, which the next step would then await (C13).
         collection.is_wide &=
-            collection.is_public || collection.targets.has_reserves() || !context.is_lagging();
+            collection.is_public() || collection.targets.has_reserves() || !context.is_lagging();
         let is_standing = self.standing.contains_peer(step, &context.own_peer);
         let is_for_all = std::mem::take(&mut collection.outcomes.is_rescue)
-            || (collection.is_public || collection.is_hidden_quorum(&outcome))
+            || (collection.is_public() || collection.is_hidden_quorum(&outcome))
                 && collection.is_relay(context, &self.standing, step);
         let mut broadcast = Broadcast::new(AgreementMessage::Outcome { outcome, hint });
         broadcast.is_public = is_for_all;
-        // A joiner cannot vote without this certificate, and has no timeout to replace dishonest standing collectors.
+        // A joiner has no timeout to replace dishonest standing collectors.
         let serves_joiners = is_final
             && (is_standing
                 || is_for_all
-                || is_handoff(context, position) && collection.is_target(&self.standing, step));
+                || is_needed_by_joiners(context, position) && collection.is_target(&self.standing, step));
         if let Some(own_index) = collection.own_index
             && (is_for_all || is_standing || serves_joiners || collection.pool.count_senders() > 0)
         {
             let committee = &collection.committee;
-            let sources = match position {
-                Position::Height(height) => {
-                    Vec::from_iter(self.subscriptions.iterate_sources(context, committee, height, step))
-                }
-                Position::Entry(_) => vec![Source::Everyone; committee.get_size().into()],
+            // A log entry has the sources of the newest height.
+            let height = match position {
+                Position::Height(height) => height,
+                Position::Entry(_) => self.sources.find_highest_height(step),
             };
+            let sources =
+                Vec::from_iter(self.subscriptions.iterate_sources(context, committee, height, step));
             let subscriber_counts = count_subscribers(sources.iter());
             let collectors = self.standing.iterate_indices(step, committee);
             let main_source = collectors.max_by_key(|index| (subscriber_counts.get(index).copied(), *index));
@@ -150,7 +155,7 @@ impl Collector {
             self.suspects.replace_suspects(context, &mut self.standing, collection, step);
         }
         // In a backlog, those who still need this validator ask again with their next signature.
-        if context.is_lagging() {
+        if context.is_lagging() && matches!(position, Position::Height(_)) {
             collection.outcomes.requesters.clear();
         }
     }
@@ -170,7 +175,7 @@ impl Collector {
         let Some(collection) = self.collections.get_mut(&position) else { return };
         if let Some((step, Broadcast { is_public: false, .. })) = collection.outcomes.find_newest_mut()
             && (collection.collects_variant(context, &self.standing, step)
-                || collection.is_public && collection.is_relay(context, &self.standing, step))
+                || collection.is_public() && collection.is_relay(context, &self.standing, step))
             && let Some(broadcast) = &mut collection.outcomes.broadcasts[step as usize]
         {
             broadcast.is_public = true;

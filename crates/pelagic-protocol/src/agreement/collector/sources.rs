@@ -157,9 +157,12 @@ impl Sources {
         self.durations[step as usize].unwrap_or(max_round_trip) * 9 / 8 + max_round_trip / 8
     }
 
-    /// Returns the same for the members of its region, whose signatures arrive long before a quorum.
+    /// Returns the same for the members of its region. Their signatures precede a quorum by its round trip; the rest of a
+    /// step's duration is spent in queues and hosts, and delays theirs too.
     pub fn compute_near_repair_delay(&self, context: &Context, step: Step) -> Duration {
-        self.compute_repair_delay(context, step).min(context.config.max_round_trip / 4)
+        let delay = self.compute_repair_delay(context, step);
+        let near_delay = delay.saturating_sub(context.estimate_quorum_round_trip());
+        near_delay.max(context.config.max_round_trip / 4).min(delay)
     }
 
     /// Returns whether `step` has recently taken longer than a usual route explains, outside a backlog.
