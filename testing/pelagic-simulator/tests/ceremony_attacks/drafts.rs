@@ -193,13 +193,7 @@ fn acknowledge_early_dealer(script: &mut Script, envelope: &Envelope, message: &
 /// The handoff becomes due, at height 65, before the last correct dealer has completed its dealing.
 #[test]
 fn unfinished_refresh_does_not_prevent_a_handoff() {
-    assert!((1..8).any(obstruct_refresh_before_handoff), "no refresh has opened");
-}
-
-/// Requires the handoff. Returns whether the refresh has opened before it, which several drafts of its Open can prevent.
-fn obstruct_refresh_before_handoff(seed: u64) -> bool {
-    let parameters =
-        Parameters { epoch_length: 128, phase_window_ms: 4000, ..Parameters::new_fault_free(seed) };
+    let parameters = Parameters { epoch_length: 128, phase_window_ms: 4000, ..Parameters::new_fault_free(1) };
     let (mut script, mut forger) = (Script::new(parameters, 1, is_beyond_dealing), Forger::default());
     script.submit_roster();
     script.run_to_height(57, |_, _| {});
@@ -215,7 +209,7 @@ fn obstruct_refresh_before_handoff(seed: u64) -> bool {
         }
     });
     assert_eq!(forger.responses.len(), script.correct.len());
-    script.get_status().recent_ceremonies[1].kind == CeremonyKind::Refresh
+    assert_eq!(script.get_status().recent_ceremonies[1].kind, CeremonyKind::Refresh);
 }
 
 #[test]

@@ -267,24 +267,25 @@ impl Endorser {
         self.match_own_draft(source);
         let ranked = self.accounts.iter().filter_map(|(proposer, Account { rank, drafts, .. })| {
             let (hash, earlier) = drafts.split_last()?;
-            let rank = if self.matching_draft == Some(*hash) {
-                rank.move_to_first_tier()
-            } else {
-                rank.add_tiers(earlier.len())
-            };
-            Some((rank, *proposer, *hash))
+            let shared_rank = rank.add_tiers(earlier.len());
+            let rank =
+                if self.matching_draft == Some(*hash) { rank.move_to_first_tier() } else { shared_rank };
+            Some((rank, *proposer, *hash, shared_rank))
         });
         // The drafts for which a further proposer is of no use, so that its ticket does not matter.
         let mut covered = BTreeSet::new();
-        let (mut endorsed_count, mut ticket_budget) = (0, MAX_TICKET_COUNT);
+        // The ranks of the endorsed drafts, without this validator's preference for `matching_draft`.
+        let mut endorsed_ranks = Vec::new();
+        let mut ticket_budget = MAX_TICKET_COUNT;
         self.is_contested = false;
         self.unobtainable.clear();
         let mut ranked = Vec::from_iter(ranked);
         ranked.sort_unstable();
-        for (rank, proposer, hash) in ranked {
+        for (rank, proposer, hash, shared_rank) in ranked {
             if covered.contains(&hash) || matches!(self.verdicts.get(&hash), Some(Verdict::Invalid)) {
                 continue;
             }
+            let endorsed_count = endorsed_ranks.iter().filter(|other| **other < shared_rank).count();
             if !self.poll_admission(context, rank, endorsed_count) {
                 break;
             }
@@ -296,7 +297,7 @@ impl Endorser {
                     if endorsed_count == 0 {
                         self.best_endorsed = Some(hash);
                     }
-                    endorsed_count += 1;
+                    endorsed_ranks.push(shared_rank);
                     true
                 }
                 Some(Verdict::Pending | Verdict::Invalid) => true,

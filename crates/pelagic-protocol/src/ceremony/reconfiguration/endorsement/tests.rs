@@ -116,6 +116,18 @@ fn checks_the_draft_that_it_would_build_at_once_and_without_a_download() {
     assert_eq!(harness.list_checked(0), [OWN]);
 }
 
+/// Otherwise each proposer of a tier would hold back its endorsement of the best one's draft for `D`.
+#[test]
+fn draft_that_it_would_build_delays_only_drafts_of_a_worse_rank() {
+    for (other_rank, expected) in [(1, vec![OWN, 1]), (3, vec![OWN])] {
+        let mut harness = Harness::new();
+        harness.endorser.record_readiness(Duration::ZERO);
+        harness.announce_draft(2, OWN);
+        harness.announce_draft(other_rank, 1);
+        assert_eq!(harness.list_checked(10_000), expected);
+    }
+}
+
 #[test]
 fn doubles_the_endorsed_drafts_after_each_delay() {
     let mut harness = Harness::new();
