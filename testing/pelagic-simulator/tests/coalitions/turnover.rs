@@ -49,6 +49,20 @@ fn stop_chain_at(simulation: &mut Simulation, height: u64) {
     assert_eq!(simulation.get_final_height(), Some(height));
 }
 
+/// Like [`stop_chain_at`], but the idle time starts only once a member has the seal of each ended epoch. A leaver sends its
+/// tally until then (M6), and an absent proposer delays a seal by a turn (G1).
+#[track_caller]
+fn stop_chain_after_seals(simulation: &mut Simulation, height: u64) {
+    simulation.parameters.max_backlog = 1;
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_certified_hash(height).is_some()));
+    simulation.parameters.max_backlog = 0;
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        let mut statuses = simulation.nodes.iter().filter_map(|node| node.get_status());
+        statuses.any(|status| status.final_height == Some(height) && status.unsealed_segment_count == 0)
+    }));
+    stop_chain_at(simulation, height);
+}
+
 /// Starts a joiner, and submits the roster of `epoch` in which it replaces node `leaver`. Returns the joiner's index.
 fn replace_member(simulation: &mut Simulation, epoch: u64, leaver: usize) -> usize {
     let joiner = simulation.add_joiner();
@@ -68,10 +82,7 @@ fn replace_member(simulation: &mut Simulation, epoch: u64, leaver: usize) -> usi
 /// Stops node `leaver`, as `docs/operations.md` prescribes once it has retired.
 #[track_caller]
 fn stop_retired_leaver(simulation: &mut Simulation, leaver: usize) {
-    // It learns of the final height from a poll of a random peer, which may be down.
-    let is_retired =
-        |simulation: &Simulation| simulation.nodes[leaver].get_status().unwrap().state == State::Retired;
-    assert!(simulation.run_until(TIMEOUT, is_retired));
+    assert_eq!(simulation.nodes[leaver].get_status().unwrap().state, State::Retired);
     simulation.crash_node(leaver);
 }
 
@@ -80,7 +91,7 @@ fn restart_committee_after_handoff(lost_heights: &[u64]) {
     let mut simulation = create_simulation();
     let joiner = replace_member(&mut simulation, 1, 3);
     simulation.crash_node(2);
-    stop_chain_at(&mut simulation, EPOCH_LENGTH + 1);
+    stop_chain_after_seals(&mut simulation, EPOCH_LENGTH + 1);
     stop_retired_leaver(&mut simulation, 3);
     [0, 1, joiner].into_iter().for_each(|index| simulation.crash_node_with_loss(index, lost_heights));
     [1, 2, joiner].into_iter().for_each(|index| simulation.start_node(index));

@@ -44,14 +44,23 @@ fn retire_member(lagging_height: u64, deletes_data: bool) -> Simulation {
     simulation
 }
 
+/// Like [`stop_chain_at`], but the idle time starts only once a member has the seal of each ended epoch. A leaver sends its
+/// tally until then (M6), and an absent proposer delays a seal by a turn (G1).
+#[track_caller]
+fn stop_chain_after_seals(simulation: &mut Simulation, height: u64) {
+    simulation.parameters.max_backlog = 1;
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_certified_hash(height).is_some()));
+    simulation.parameters.max_backlog = 0;
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        let mut statuses = simulation.nodes.iter().filter_map(|node| node.get_status());
+        statuses.any(|status| status.final_height == Some(height) && status.unsealed_segment_count == 0)
+    }));
+    stop_chain_at(simulation, height);
+}
+
 fn stop_after_retirement(simulation: &mut Simulation, deletes_data: bool) {
-    stop_chain_at(simulation, FINAL_HEIGHT);
-    // It learns of the final height from a poll of a random peer, which may be `LAGGING`.
-    let is_retired =
-        |simulation: &Simulation| simulation.nodes[RESTARTED].get_status().unwrap().state == State::Retired;
-    assert!(simulation.run_until(TIMEOUT, is_retired));
-    // The erasure of its secrets follows.
-    simulation.advance_time(Duration::from_secs(1));
+    stop_chain_after_seals(simulation, FINAL_HEIGHT);
+    assert_eq!(simulation.nodes[RESTARTED].get_status().unwrap().state, State::Retired);
     simulation.crash_node(RESTARTED);
     if deletes_data {
         simulation.wipe_disk(RESTARTED);
