@@ -323,6 +323,16 @@ fn joiners_know_the_leader_and_the_standing_collectors_at_their_first_height() {
 /// Each of the four steps of a fork takes 110 ms. A vote quorum that only the leader makes adds 40 ms.
 #[test]
 fn each_region_combines_the_votes_of_an_exact_quorum_at_a_fork() {
+    let parameters =
+        Parameters { committee_size: 13, max_block_jitter: Duration::ZERO, ..Parameters::new_fault_free(0) };
+    let measurement = Scenario::CrashesAndForks.measure_latency(parameters, 16);
+    let tail = Percentiles::from_latencies(measurement.latencies.clone()).tail;
+    assert!((440..500).contains(&tail.as_millis()), "{measurement}");
+}
+
+/// The same limit holds for every height, once the collectors have settled.
+#[test]
+fn settled_regions_combine_the_votes_of_an_exact_quorum_at_every_fork() {
     let mut simulation = start_chain(Parameters {
         committee_size: 13,
         epoch_length: 1000,

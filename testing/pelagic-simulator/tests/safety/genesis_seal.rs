@@ -52,6 +52,23 @@ fn running_founder_learns_the_group_key_from_joiners() {
     assert!(wait_for_progress(&mut simulation), "node {ABSENT} has no anchor");
 }
 
+#[test]
+fn restarted_member_learns_the_group_key_from_joiners_that_replaced_corrupt_seals() {
+    let (mut simulation, joiners) = replace_founders::<3>();
+    for joiner in joiners {
+        simulation.crash_node(joiner);
+        GENESIS_SEAL_NAMES.iter().for_each(|name| simulation.corrupt_blob(joiner, name));
+        simulation.start_node(joiner);
+        assert!(simulation.run_until(TIMEOUT, |simulation| {
+            let store = simulation.nodes[joiner].get_store();
+            GENESIS_SEAL_NAMES.iter().all(|name| matches!(store.read_blob(name), Ok(Some(_))))
+        }));
+    }
+    [joiners[0], ABSENT].into_iter().for_each(|index| simulation.crash_node(index));
+    simulation.start_node(ABSENT);
+    assert!(wait_for_progress(&mut simulation));
+}
+
 /// Expected to fail: nothing can recreate the seal.
 #[test]
 #[should_panic(expected = "known issue")]
