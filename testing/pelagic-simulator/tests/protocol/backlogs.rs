@@ -13,8 +13,8 @@ use pelagic_simulator::overload::start_chain;
 use pelagic_simulator::{Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
 
 use crate::support::{
-    create_block, get_agreement, get_subject, mark_dishonest, record_traffic, stop_chain_at, submit_to_all,
-    wait_for_height, wait_until,
+    create_block, get_agreement, get_subject, get_vote, mark_dishonest, record_traffic, stop_chain_at,
+    submit_to_all, wait_for_height, wait_until,
 };
 
 /// Submits `count` blocks above the final one at once.
@@ -172,25 +172,45 @@ fn only_the_lowest_height_of_a_stalled_backlog_signs_timeouts() {
     assert_eq!(timeouts.map(Subject::get_position).max(), Some(Position::Height(Height(4))));
 }
 
+/// Round trips in which several rounds pass, and their round intervals, in milliseconds.
+const LONG_ROUND_TRIPS: [(u64, u64); 2] = [(1000, 500), (200, 50)];
+
+/// Returns a new chain whose checker allows each height four round trips.
+fn create_long_round_trips(seed: u64, round_trip: Duration, round_interval_ms: u64) -> Simulation {
+    Simulation::new(Parameters {
+        epoch_length: 100_000,
+        round_interval_ms,
+        phase_window_ms: 5000,
+        config: Config::new(round_trip.max(Config::default().max_round_trip)),
+        max_backlog: 1000,
+        max_latency: round_trip / 2,
+        is_synchronous: true,
+        latency_limit: Some(round_trip * 4),
+        plan: Some(Plan {
+            ordering: MessageOrdering::Slowest,
+            ..Plan::new(Placement::Random, Behavior::Silent, 0)
+        }),
+        ..Parameters::new_fault_free(seed)
+    })
+}
+
+/// Expected to fail: "The first heights after a start" in docs/known-issues.md. About one seed in six does.
+#[test]
+#[should_panic(expected = "published height 5 after")]
+fn first_heights_on_long_round_trips_take_four_round_trips() {
+    for seed in 1..60 {
+        for (round_trip_ms, round_interval_ms) in LONG_ROUND_TRIPS {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            wait_for_height(&mut create_long_round_trips(seed, round_trip, round_interval_ms), 80);
+        }
+    }
+}
+
 #[test]
 fn long_round_trips_and_short_rounds_grow_no_backlog() {
-    for (round_trip_ms, round_interval_ms) in [(1000, 500), (200, 50)] {
+    for (round_trip_ms, round_interval_ms) in LONG_ROUND_TRIPS {
         let round_trip = Duration::from_millis(round_trip_ms);
-        let mut simulation = Simulation::new(Parameters {
-            epoch_length: 100_000,
-            round_interval_ms,
-            phase_window_ms: 5000,
-            config: Config::new(round_trip.max(Config::default().max_round_trip)),
-            max_backlog: 1000,
-            max_latency: round_trip / 2,
-            is_synchronous: true,
-            latency_limit: Some(round_trip * 4),
-            plan: Some(Plan {
-                ordering: MessageOrdering::Slowest,
-                ..Plan::new(Placement::Random, Behavior::Silent, 0)
-            }),
-            ..Parameters::new_fault_free(1)
-        });
+        let mut simulation = create_long_round_trips(1, round_trip, round_interval_ms);
         wait_until(&mut simulation, |simulation| {
             simulation.nodes.iter().all(|node| node.get_published_height() >= Some(4))
         });
@@ -288,9 +308,15 @@ fn reconnection_repeats_a_whole_backlog_under_jitter() {
     submit_burst(&mut simulation, 32);
     simulation.advance_time(Duration::from_secs(5));
     let started_at = simulation.now;
+    let traffic = record_traffic(&mut simulation, |_| true);
     simulation.start_node(leader);
     submit_burst(&mut simulation, 32);
     wait_for_height(&mut simulation, 17);
+    let senders = traffic.take().into_iter().filter_map(|(envelope, message)| {
+        let position = get_vote(&message)?.instance.get_position();
+        (envelope.recipient == leader && position > Position::Height(Height(19))).then_some(envelope.sender)
+    });
+    assert_eq!(BTreeSet::from_iter(senders), BTreeSet::from_iter((0..5).filter(|index| *index != leader)));
     let retry_count = simulation.get_counter("retries");
     let traffic = record_traffic(&mut simulation, |_| true);
     wait_for_height(&mut simulation, 32);
