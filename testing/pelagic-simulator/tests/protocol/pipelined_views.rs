@@ -15,8 +15,12 @@ use crate::support::{create_block, submit_to_all, wait_for_height};
 
 /// Returns nodes 0 to 2 of four with height 1 final, and the `block_count` next blocks.
 fn start_exact_quorum(round_trip: Duration, block_count: u8) -> (Simulation, Vec<Block>) {
+    start_with_seed(0, round_trip, block_count)
+}
+
+fn start_with_seed(seed: u64, round_trip: Duration, block_count: u8) -> (Simulation, Vec<Block>) {
     let parameters =
-        Parameters { max_backlog: 0, max_latency: round_trip, ..Parameters::new_with_hardware(0, 4) };
+        Parameters { max_backlog: 0, max_latency: round_trip, ..Parameters::new_with_hardware(seed, 4) };
     let mut simulation = start_chain(parameters);
     simulation.crash_node(3);
     let mut blocks = (1..=block_count + 1)
@@ -38,8 +42,8 @@ fn assert_timely_finality(simulation: &mut Simulation, blocks: &[Block]) {
 }
 
 /// The second correction finds the views of an incumbent instead of optimistic ones.
-fn assert_timely_corrections(round_trip: Duration) {
-    let (mut simulation, blocks) = start_exact_quorum(round_trip, 32);
+fn assert_timely_corrections(seed: u64, round_trip: Duration) {
+    let (mut simulation, blocks) = start_with_seed(seed, round_trip, 32);
     for blocks in blocks.chunks(16) {
         submit_corrections(&mut simulation, blocks);
         assert_timely_finality(&mut simulation, blocks);
@@ -73,16 +77,17 @@ fn heights_that_need_view_2_are_signed_together() {
     }
 }
 
+/// In about one seed of ten, a member's window of votes admits the ninth height only after the correction.
 #[test]
 fn corrected_blocks_change_their_views_together() {
-    assert_timely_corrections(Duration::from_millis(20));
+    (0..24).for_each(|seed| assert_timely_corrections(seed, Duration::from_millis(20)));
 }
 
 /// Expected to fail: S14 forces view 2, so view 1 must expire first, and an election follows.
 #[test]
 #[should_panic(expected = "latency <= LATENCY_LIMIT")]
 fn corrected_blocks_are_timely_between_regions() {
-    assert_timely_corrections(Duration::from_millis(220));
+    assert_timely_corrections(0, Duration::from_millis(220));
 }
 
 #[test]

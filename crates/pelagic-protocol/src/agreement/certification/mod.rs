@@ -468,6 +468,7 @@ impl Certifier {
                     candidates: candidates.clone(),
                     is_parent_signable,
                     has_failed_ancestor,
+                    is_above_fork: votes.has_fork(),
                     is_vote_late: has_switched_branch || self.delayed_heights.contains(&height),
                     queued_until: votes.get_queued_until(),
                 };
@@ -533,6 +534,7 @@ impl Certifier {
             candidates,
             is_parent_signable: true,
             has_failed_ancestor: false,
+            is_above_fork: false,
             is_vote_late: false,
             queued_until: Duration::ZERO,
         };

@@ -321,7 +321,7 @@ impl PositionState {
             && view == View(0)
             && self.timeout_values.is_empty()
             && !output.timeout_values.is_empty()
-            && self.poll_view_hold(context, replica, collector, position)
+            && self.poll_view_hold(context, replica, collector, instance)
         {
             output.timeout_values.clear();
         }
@@ -356,15 +356,19 @@ impl PositionState {
         context: &mut Context,
         replica: &Replica,
         collector: &Collector,
-        position: Position,
+        instance: &Instance<'_>,
     ) -> bool {
+        let position = instance.id.get_position();
         let lacks_share = |epoch| list_signing_sharings(epoch, replica, &self.pacemaker).is_empty();
         let round_trip_count = match position {
             _ if self.is_held && collector.is_saturated() => return true,
             Position::Height(_) if replica.find_epoch(position).is_some_and(lacks_share) => {
                 SHARELESS_HOLD_ROUND_TRIP_COUNT
             }
-            _ if collector.is_source_waiting(context, position) => MAX_HOLD_ROUND_TRIP_COUNT,
+            // A notice may be about the later view of a lower height, which no vote here waits for.
+            _ if !instance.is_above_fork && collector.is_source_waiting(context, position) => {
+                MAX_HOLD_ROUND_TRIP_COUNT
+            }
             _ => return false,
         };
         let hold_end = self.opened_at.unwrap_or_default() + context.config.max_round_trip * round_trip_count;

@@ -30,6 +30,10 @@ impl VoteQueue {
         self.window > 0 || self.has_fork
     }
 
+    pub fn has_fork(&self) -> bool {
+        self.has_fork
+    }
+
     /// Returns the earliest time from which view 0 of the next height lasts.
     pub fn get_queued_until(&self) -> Duration {
         if self.has_fork { Duration::ZERO } else { self.queued_until }

@@ -68,6 +68,8 @@ pub(crate) struct Instance<'a> {
     pub is_parent_signable: bool,
     /// Whether an uncertified ancestor is in a view above 1.
     pub has_failed_ancestor: bool,
+    /// Whether an open lower height has a fork, or has changed its view.
+    pub is_above_fork: bool,
     /// Whether a fork at a lower height has delayed this validator's vote here, so that view 0 expires at once (V1).
     pub is_vote_late: bool,
     /// Until when the votes here may have waited behind those of a lower height. View 0 lasts from then (V1).

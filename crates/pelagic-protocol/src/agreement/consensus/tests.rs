@@ -67,6 +67,7 @@ impl Harness {
     fn advance_to(&mut self, now_ms: u64, branches: &[u8]) -> (Output, Option<Vote>) {
         let instance = Instance {
             has_failed_ancestor: false,
+            is_above_fork: false,
             id: self.create_vote(0, 0).instance,
             committee: &self.fixture.genesis.committee,
             candidates: branches.iter().map(|branch| self.create_vote(*branch, 0).value).collect(),
