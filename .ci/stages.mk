@@ -2,8 +2,8 @@
 
 # These run real networks, which must keep up with their blocks.
 NETWORK_STAGES = test_packages test_scenarios test_processes test_servers test_with_tools test_javascript
-# These only compute, and stay off a quarter of the cores (journal/measurements/test-time.md).
-COMPUTE_STAGES = lint_rust lint_scripts lint_javascript test_simulator test_computation test_vectors test_bindings test_mutations test_storage_mutations
+# These race no clock, and stay off a quarter of the cores (journal/measurements/test-time.md).
+COMPUTE_STAGES = test_readme lint_rust lint_scripts lint_javascript test_simulator test_computation test_vectors test_bindings test_mutations test_storage_mutations
 COMPUTE_CORES := $(shell python3 -c 'import os; cores = sorted(os.sched_getaffinity(0)); print(*cores[len(cores) // 4 :], sep=",")')
 STAGES = install_tools build_rust build_javascript build_test_system $(NETWORK_STAGES) $(COMPUTE_STAGES)
 
