@@ -134,13 +134,24 @@ fn each_member_path_yields_the_committee_root() {
     }
 }
 
-/// Without the group key, it cannot verify that committee's certificate, and reports `anchor_required`.
 #[test]
-fn founder_follows_an_upgraded_later_committee_only_with_an_anchor() {
+fn founder_with_an_anchor_follows_an_upgraded_later_committee() {
+    assert_eq!(decide_founder_switches()[0], Ok(true));
+}
+
+/// Expected to fail: without the group key, it cannot verify that committee's certificate, and reports `anchor_required`.
+#[test]
+#[should_panic(expected = "left: Ok(false)")]
+fn founder_that_missed_the_genesis_follows_an_upgraded_later_committee() {
+    assert_eq!(decide_founder_switches()[1], Ok(true));
+}
+
+/// Returns whether a founder follows four upgraded members of a later committee, with the anchor and without it.
+fn decide_founder_switches() -> [Result<bool, OverdueUpgrade>; 2] {
     let ([genesis, later], mut chain) = ([(); 2].map(|()| create_committee()), TestChain::new(1, 4));
     chain.committee_root = compute_committee_root(later.get_members()).0;
     let certificate = chain.sign_height(SCHEDULE.height).encode();
-    let results = [Some(&chain.anchor), None].map(|anchor| {
+    [Some(&chain.anchor), None].map(|anchor| {
         let mut evidence = UpgradeEvidence::default();
         if let Some(anchor) = anchor {
             evidence.add_certificate(&certificate, anchor);
@@ -154,6 +165,5 @@ fn founder_follows_an_upgraded_later_committee_only_with_an_anchor() {
             ..create_observations(&genesis, &[Upgraded], &evidence)
         };
         SCHEDULE.decide_switch(&observations)
-    });
-    assert_eq!(results, [Ok(true), Ok(false)]);
+    })
 }

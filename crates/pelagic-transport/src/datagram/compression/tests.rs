@@ -168,6 +168,11 @@ fn collector_keeps_its_subjects_of_a_whole_pipeline() {
 }
 
 #[test]
+fn all_peers_together_claim_at_most_53_megabytes() {
+    assert!((1..=1100).all(|peer_count| peer_count * compute_max_held_size(peer_count) <= 53_000_000));
+}
+
+#[test]
 fn peer_claims_bounded_memory_and_evicts_no_fragment_of_another() {
     let [mut signer, mut collector] = [(); 2].map(|()| Compressor::default());
     let (subject, flooder) = (create_steps(2)[1].0.clone(), PeerId([2; 32]));
