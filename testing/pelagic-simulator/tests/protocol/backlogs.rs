@@ -94,6 +94,28 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
     assert!(burst_count - late_vote_count / 40 <= 3 * (3 * 12 + 20), "{burst_count} messages per height");
 }
 
+/// C3: each of the 13 members sends to three collectors per step, and gets one outcome, even if its signatures arrive after
+/// the height is final.
+#[test]
+fn burst_takes_one_outcome_per_member_and_step_once_the_collectors_have_settled() {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 13,
+        epoch_length: 1000,
+        regional_loss_probability: Some(0.0),
+        ..Parameters::new_fault_free(1)
+    });
+    stop_chain_at(&mut simulation, 20);
+    let traffic = record_traffic(&mut simulation, |_| true);
+    let (duration, _) = measure_burst(&mut simulation, 40);
+    assert!(duration < LATENCY_LIMIT, "{duration:?}");
+    // The pause has ended each subscription, so the main source also serves the farthest region in the first round trip.
+    // The lag ends before the last two heights.
+    let (positions, traffic) = (Position::Height(Height(41))..=Position::Height(Height(58)), traffic.take());
+    let messages = traffic.iter().filter_map(|(_, message)| get_agreement(message));
+    let message_count = messages.filter(|message| positions.contains(&message.get_position())).count();
+    assert!(message_count <= 18 * 13 * 3 * 4, "{message_count} messages for 18 heights");
+}
+
 /// C11: before the first height, the coalition takes every lease of the partial signatures and receipts.
 #[test]
 fn burst_drains_while_silent_collectors_hold_every_lease() {

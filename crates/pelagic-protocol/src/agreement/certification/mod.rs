@@ -182,6 +182,10 @@ impl Certifier {
                         is_retry,
                     );
                     self.collector.add_signature(context, index, subject, signature);
+                } else if let Some(epoch) = replica.find_epoch(position)
+                    && position <= Position::Height(self.final_height)
+                {
+                    self.collector.record_late_sources(context, &epoch.committee, &subject, sender, &sources);
                 }
                 return Ok(());
             }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, PeerId, Position};
-use pelagic_types::message::{AgreementMessage, Hint, Outcome};
+use pelagic_types::message::{AgreementMessage, Hint, Outcome, Subject};
 use pelagic_types::report::Step;
 use pelagic_types::statement::Statement;
 
@@ -58,6 +59,32 @@ impl Collector {
         };
         if let Some(broadcast) = broadcast.filter(|_| !is_retry) {
             broadcast.send_outcome(context, &collection.committee, [sender], []);
+        }
+    }
+
+    /// Takes in the `sources` that `sender` has named with a partial signature or receipt for a height that is final here.
+    /// Those of the farthest region always arrive that late.
+    pub fn record_late_sources(
+        &mut self,
+        context: &Context,
+        committee: &Committee,
+        subject: &Subject,
+        sender: PeerId,
+        sources: &[u16],
+    ) {
+        if let (Position::Height(height), Some(index), Step::Sign | Step::Store) =
+            (subject.get_position(), committee.find_index(&sender), subject.get_step())
+            && !sources.is_empty()
+            && committee.get_root() == context.get_certifying_committee().get_root()
+        {
+            self.subscriptions.record_sources(
+                context.now,
+                committee,
+                height,
+                subject.get_step(),
+                index,
+                sources,
+            );
         }
     }
 
