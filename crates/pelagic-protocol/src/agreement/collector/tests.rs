@@ -225,7 +225,7 @@ fn member_that_names_a_collector_after_its_outcome_gets_that_once() {
     let Harness { context, collector, .. } = &mut harness;
     collector.broadcast_outcome(context, outcome.clone(), None);
     let recipient_counts = [other_index, own_index, own_index].map(|source| {
-        collector.record_sources(context, POSITION, Step::Store, other_index, &[source]);
+        collector.record_sources(context, POSITION, Step::Store, other_index, &[source], false);
         let expected = Message::from(AgreementMessage::Outcome { outcome: outcome.clone(), hint: None });
         take_messages(context).iter().filter(|(_, message)| *message == expected).count()
     });
