@@ -66,7 +66,25 @@ Three deployments each ran 312f78d4 and 8ce4db71, untraced. The second started w
 | 3 | 476 / 952 / 1,317 | 50 | 86 | 417 / 738 / 1,064 | 32 | 86 |
 
 **The target of 676 is missed, and p99 is worse than that of 0.4.0 in each pair.** The new code's runs had more stolen time, which it may itself cause. Its handoff takes 4.4 to 4.7 core-s per member for 5.3, but receives 31 MB for 28.
-The cause was not traced. The first suspects are the ceremony's rate of up to three times its plan, and the peak of new streams after the Open.
+
+### Sixteen more runs
+
+Four deployments each ran four variants in another order. `DF` halves the rate of the dealings, and plans the downloads over 0.72 of the lead ([patch](slower-downloads.patch)). `J` sets the allocator's `dirty_decay_ms` to 30,000.
+
+| p50 / p99; handoff in s | deployment 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 378 / 524; 74 | 444 / 1,674*; **carried over** | 395 / 549; 74 | 408 / 3,425*; **carried over** |
+| 40b342d6 | 382 / 759; 78 | 442 / 2,284*; 96 | 439 / 2,146*; 77 | 396 / 880; 68 |
+| with `DF` | 400 / 2,219*; 103 | 399 / 666; 86 | 426 / 1,266*; 91 | 401 / 970; 71 |
+| with `J` | 395 / 969; 82 | 381 / 526; 65 | 425 / 1,788*; 73 | 397 / 991; 71 |
+
+\* A window violates P6.
+
+**These runs cannot rank the variants by p99.** It follows the worst host: at the median subscriber, every peak above 1.5 s fell in seconds in which one host lost 54 to 73% of its time, with at most 15% idle, and every peak above 2 s at 61% or more.
+Four of those above 2 s came while no ceremony downloaded. Such a host has little more than one core for 17 members, the tunnel and the runner. None of the twelve new runs carried over, against two of four. Neither variant was adopted.
+
+Two guesses were wrong. The ceremony's speedup hardly acts here: the hosts' packet rates in the downloads were those of 0.4.0. And the streams after the Open come no faster, at 211 per host and second against 240.
+What did change is that the registrations take 30 s instead of 18, and the dealings start 5 s earlier.
 
 **What stands in the way.** Beside a host with 57 to 60% stolen, p99 was 590 to 660 ms in windows without a fault or a ceremony's downloads. A handoff needs about 108 core-s on each host, half of it in the tunnel and the kernel, and only `q` members can do that work.
 
@@ -91,6 +109,19 @@ The last had no peak at the last endorsements. Its slowest 1% spent 1,288 of 1,6
 | 37471428 | `bad-partials` 316, `baseline` 139, `below-quorum` 364, `collector-kills` 205, `disk-faults` 396, `fork-backlog-burst` 1,132, `forks` 396, `partitions` 351, `power-loss` 96, `relay-restarts` 502, `wiped-disks` 1,715 | `targeted-pauses`: P6, with 2,686 |
 | 312f78d4 | `cheating-dealers` 551, `complaint-storm` 567, `dishonest-handoff` 572, `exact-quorum` 826, `handoff-crash-points` 674, `handoff-kills` 547, `rolled-back-disks` 682, `targeted-pauses` 1,672 | `absent-members` and `false-accusers`: P8, since a handoff missed its lead of 40 s |
 
-`absence-and-disk-loss`, `oversized-chunks`, `resizing` and `turnover` did not run. The maxima of `targeted-pauses` are multiples of a subscriber's 1.2 s timeout, on one paused server after another.
+`resizing` has 7 members, and runs in CI. The maxima of `targeted-pauses` are multiples of a subscriber's 1.2 s timeout, on one paused server after another.
+
+The following ran on 40b342d6, with the tunnels' default MTU of 60,000. All failed.
+
+| scenario | failure | trace |
+| --- | --- | --- |
+| `absent-members`, twice | P8: the first handoff missed its lead of 40 s | The slowest host lost 54% in the dealings, and each dealer awaits its acknowledgements: `q` completions existed after 35 s. Its 17 members need 75 core-s. It ran for 65, of which the tunnel and the kernel took 31 |
+| `absence-and-disk-loss` | P8: all three did | The same handoff; not traced |
+| `false-accusers`, twice | P8: likewise | Half had completed after 20 s. Nobody had endorsed 17 s later, on hosts that were half idle. One host's tunnel dropped up to 10,000 packets per second; whether all awaited its completions was not traced |
+| `turnover` | P8: five of eleven missed a lead of 30 s | The others took 24 s, with 2.3 core-s per member; not traced |
+| `oversized-chunks` | P6, with 2,202 ms in the handoff; P2, since one of 133 returning members erased its share 6 s after it had a later height | Its host was 85% busy with the return. A member erases only once it has the log entry that orders the two sharings |
+
+A harsher scenario of 1,000 rounds with forks cut the power of a third at a handoff's start, removed the quorum for 60 s across the next Open, and wiped 133 disks and cut the power of all during their refresh.
+P1 to P5, P7 and P8 held, and each backlog drained. The first heights after the two outages took 6.6 and 13.9 s, and the wipes delayed heights by up to 5.7 s. The handoff's Open cut off that refresh, so the 133 had no share for 157 s (bug 145).
 
 **Mistakes in the method.** Two fetches exceeded their share of the limit, and lost records. The first series of scenarios, on 68e770c7, therefore has only the validators' traces.
