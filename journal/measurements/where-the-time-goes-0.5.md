@@ -16,6 +16,7 @@ Each was written before its cluster started.
 9. **Does the main job meet its target in three runs that alternate with 0.4.0, and what do 400 members at 100 ms take?** Three deployments of 4-core hosts, each with both versions, and one of 8-core hosts.
 10. **Why do `absent-members` and `false-accusers` miss their lead, do the three other large scenarios pass, and does any mass fault inside a handoff or a drain leave 400 members behind for good?** Four deployments.
 11. **Is the main job's p99 really worse than that of 0.4.0, and do slower downloads or a slower allocator decay lower it?** Four deployments, each with the four variants in another order.
+12. **Do log entries with one source per member, and the earlier end of a saturation, keep the fault scenarios passing at 400?** Three deployments.
 
 ## Method
 
