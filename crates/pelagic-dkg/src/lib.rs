@@ -18,6 +18,7 @@
 //! | derive the share | receiver | [`ShareSources::recover_share`] |
 //!
 //! If every receiver passes [`Ceremony::check_excerpts`], only one member needs the dealings, and nobody an encryption.
+//! A member that has lost its share gets it back through a [`Repair`].
 //!
 //! # Invariants
 //! - D1: every signature, proof and encryption pad binds the ceremony identifier and its sender.
@@ -31,6 +32,8 @@
 //! - D5: the ceremony determines the [`Format`]. No dealing, encryption or bundle can select another.
 //! - D6: in [`Format::V2`], a decryption key multiplies only points whose logarithms their dealer has proved
 //!   to know.
+//! - D7: a repair's masks bind its sharing, receiver, helpers and ephemeral key, so summands of two requests are unrelated.
+//! - D8: a helper discloses the key that it shares with another only if that one's share has signed a wrong commitment.
 
 mod ceremony;
 mod complaint;
@@ -42,6 +45,7 @@ mod excerpt;
 mod format;
 mod recovery;
 mod registration;
+mod repair;
 mod sharing;
 mod verifiable;
 mod verification;
@@ -54,6 +58,7 @@ pub use excerpt::DealingExcerpt;
 pub use format::Format;
 pub use recovery::{ShareError, ShareSources};
 pub use registration::Registration;
+pub use repair::{MaskCommitments, Repair, RepairAnswer, RepairOutcome, RepairQuery, RepairRequest};
 pub use sharing::{PublicSharing, SharingError};
 pub use verifiable::{
     EncryptionError, build_bundle, compute_bundle_digest, compute_bundle_size, compute_encryption_size,

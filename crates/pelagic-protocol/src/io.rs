@@ -185,6 +185,8 @@ pub enum Event {
     DealerDisqualified { dealer: u16, complainer: u16 },
     /// Signed proof of a member's misbehavior became durable.
     EvidenceStored { id: EvidenceId },
+    /// This validator has lost a share, and asks a quorum of members to repair it.
+    ShareRequested { transcript_root: Hash },
     /// A share became durable.
     ShareStored { transcript_root: Hash },
     /// A secret was erased.

@@ -27,6 +27,7 @@
 //! - S17: a reserved vote leaves before its record; after a start it abstains from views 0 and 1 of the reserved heights.
 //! - S18: it signs a manifest only if each certificate under it is valid.
 //! - S19: it signs a participation report only if each score is the median of `2f + 1` or more members' signed tallies.
+//! - S20: after recovery, it helps a member to repair its share of a live sharing, and asks for its own from its floor on.
 
 #![allow(
     missing_docs,
@@ -53,6 +54,7 @@ mod wal;
 
 pub use completions::{CheckedCompletion, Exemption, is_endorser_exempt};
 pub use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration, count_copies};
+pub use keys::repair::{RepairHelper, RepairProgress, RepairReceiver};
 pub use keys::retention::Retention;
 pub use keys::retirement::Retirement;
 pub use keys::secrets::{

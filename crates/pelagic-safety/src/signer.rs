@@ -2,6 +2,7 @@
 
 mod freshness;
 mod manifests;
+mod repairs;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -6,7 +6,10 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::{Certificate, compute_final_size, compute_quorum};
 use pelagic_crypto::bls::HINT_SIZE;
-use pelagic_dkg::{Complaint, DealingExcerpt, Format, compute_bundle_size, compute_encryption_size};
+use pelagic_dkg::{
+    Complaint, DealingExcerpt, Format, RepairAnswer, RepairQuery, RepairRequest, compute_bundle_size,
+    compute_encryption_size,
+};
 use pelagic_segment::{Fingerprints, MAX_MANIFEST_SIZE};
 
 use super::bytes::{Bytes, Hash, encode_value};
@@ -237,6 +240,10 @@ pub enum CeremonyMessage {
     KeyConfirmation { holder: KeyHolder, inviter_id: Bytes<16>, round: u32 },
     /// The other answer to a candidate: `draft` is invalid, or names an item that the sender cannot obtain.
     Objection { position: LogPosition, draft: Hash },
+    /// The sender has lost its share, and the recipient is one of the helpers of `request` (K13).
+    RepairQuery { request: Box<RepairRequest>, query: RepairQuery },
+    /// The answer to a query of the request with this identifier.
+    RepairAnswer { request_id: Hash, answer: RepairAnswer },
 }
 
 /// A process whose disk holds a fresh key for `position`.

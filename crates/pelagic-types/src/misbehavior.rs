@@ -38,6 +38,10 @@ pub enum Misbehavior {
     InvalidChunk(#[from] pelagic_segment::ChunkError),
     #[error("invalid registration of an encryption key")]
     InvalidRegistration,
+    #[error("invalid query for the repair of a share")]
+    InvalidRepairQuery,
+    #[error("invalid answer in the repair of a share")]
+    InvalidRepairAnswer,
     #[error("response that does not match {0:?}")]
     MismatchedResponse(Request),
     #[error("{count} items in the field {field}, above the limit {limit}")]

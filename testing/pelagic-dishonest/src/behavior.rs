@@ -13,6 +13,7 @@ use crate::dealings::{DealingFault, DishonestDealer};
 use crate::delivery::{DeliveryFault, MessageClass, PacedCollector};
 use crate::noise::{Flood, MalformedFrames, Replays};
 use crate::registrations::{ConflictingRegistrations, RefreshRequests};
+use crate::repairs::ForgedSummands;
 use crate::replies::{FalseStatus, UselessReplies};
 use crate::segments::ForgedSegments;
 use crate::signatures::{BadSignatures, DoubleVotes, FalseAcknowledgements, OldShares};
@@ -51,8 +52,10 @@ pub enum Behavior {
     WithheldEndorsements,
     /// Sends valid curve points that are not its acknowledgements and endorsements.
     BadCeremonySignatures,
-    /// Answers every request with nothing, or with other data.
+    /// Answers every request with nothing, or with other data, and acts like [`Self::ForgedSummands`].
     UselessReplies,
+    /// Sends wrong summands to a member that repairs its share, and false commitments that explain them.
+    ForgedSummands,
     /// Answers polls without certificates or vote quorums, and with a false head of the log.
     FalseStatus,
     /// Proposes manifests with an invalid certificate, signs none validly, and serves corrupted seals and chunks.
@@ -215,7 +218,8 @@ impl Behavior {
             Self::BadCeremonySignatures => {
                 box_all![BadSignatures::Random(Acknowledgements), BadSignatures::Random(Endorsements)]
             }
-            Self::UselessReplies => box_all![UselessReplies::default()],
+            Self::UselessReplies => box_all![UselessReplies::default(), ForgedSummands::default()],
+            Self::ForgedSummands => box_all![ForgedSummands::default()],
             Self::FalseStatus => box_all![FalseStatus],
             Self::ForgedSegments => box_all![FalseTallies, ForgedSegments::default()],
             Self::FalseTallies => box_all![FalseTallies],

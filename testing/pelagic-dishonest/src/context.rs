@@ -8,6 +8,7 @@ use pelagic_certificate::compute_receipt_digest;
 use pelagic_crypto::bls::{HashedMessage, PublicKey, sign_message};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_protocol::types::completion::CeremonyParameters;
 use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, Height, InstanceId, Position};
@@ -219,6 +220,11 @@ impl Context {
         let ceremony = self.load_share(root)?.ceremony;
         let earlier = self.shares.iter().filter(|(_, share)| share.ceremony < ceremony);
         earlier.max_by_key(|(_, share)| share.ceremony).map(|(root, _)| *root)
+    }
+
+    /// Returns the share of `root` as a Schnorr key.
+    pub fn load_share_key(&mut self, root: Hash) -> Option<AuthenticationSecretKey> {
+        AuthenticationSecretKey::from_scalar(self.load_share(root)?.secret.clone())
     }
 
     /// Returns the committee that decides `position`.

@@ -13,6 +13,7 @@ mod dealings;
 mod delivery;
 mod noise;
 mod registrations;
+mod repairs;
 mod replies;
 mod segments;
 mod signatures;

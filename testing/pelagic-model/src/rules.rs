@@ -90,6 +90,8 @@ pub enum Rule {
     FloorRise,
     /// M4: it rises to the final sharing. Without: to the newest activated one.
     FloorEvidence,
+    /// S20: a member repairs only shares at or above its floor.
+    RepairFloor,
     /// M5: a launch key signs the decisions of the genesis log. Without: the vote key does.
     LaunchKey,
     /// M5: the launch key is erased after the seal.

@@ -9,4 +9,5 @@ mod fixture;
 mod formats;
 mod lifecycle;
 mod registrations;
+mod repairs;
 mod vectors;

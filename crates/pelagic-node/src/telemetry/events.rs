@@ -86,6 +86,9 @@ pub(crate) fn report_event(event: Event, metrics: &Metrics, heights: &HeightLog)
             metrics.offenses.inc();
             warn!(%id, "stored proof of a member's misbehavior; see /v1/evidence");
         }
+        Event::ShareRequested { transcript_root } => {
+            info!(%transcript_root, "asking the members to repair a lost share")
+        }
         Event::ShareStored { transcript_root } => info!(%transcript_root, "stored a share"),
         Event::SecretErased { name } => {
             metrics.erased_secrets.inc();

@@ -51,6 +51,12 @@ impl Validator {
             objects,
             downloader,
         );
+        ceremonies.advance_repairs(
+            context,
+            (signer, log, objects),
+            ledger.get_final_height() + 1,
+            &self.peers,
+        );
     }
 
     /// Requests what the earlier phases have required, at the rate that their deadlines need.

@@ -163,7 +163,12 @@ impl KeyStore {
             position: None,
             key: self.fallback_key.clone(),
         };
-        self.find_floor().is_some_and(|floor| floor <= ceremony).then_some(key)
+        self.is_above_floor(ceremony).then_some(key)
+    }
+
+    /// Returns whether a floor exists, and lets this validator get a share of `ceremony` without an erasable key (M4).
+    pub(crate) fn is_above_floor(&self, ceremony: CeremonyId) -> bool {
+        self.find_floor().is_some_and(|floor| floor <= ceremony)
     }
 
     /// Returns whether `encryption_key` is the authentication key.

@@ -233,12 +233,22 @@ impl ReceiverSecret {
         sources: &ShareSources<'_>,
     ) -> io::Result<Vec<StoredSecret>> {
         let Ok(share) = sources.recover_share(&self.key) else { return Ok(Vec::new()) };
-        let name = SecretName::Share { ceremony, root };
-        if store.0.has_erased_secret(&name.to_string(), &*share.to_bytes()) {
-            return Ok(Vec::new());
-        }
-        Ok(vec![NewSecret(name, Secret::from_scalar(share)).write_to(store)?])
+        store_share(store, ceremony, root, share)
     }
+}
+
+/// Stores `share` of the sharing `root`, unless it has been erased (S10).
+pub(crate) fn store_share(
+    store: SecretAccess<'_>,
+    ceremony: CeremonyId,
+    root: Hash,
+    share: SecretScalar,
+) -> io::Result<Vec<StoredSecret>> {
+    let name = SecretName::Share { ceremony, root };
+    if store.0.has_erased_secret(&name.to_string(), &*share.to_bytes()) {
+        return Ok(Vec::new());
+    }
+    Ok(vec![NewSecret(name, Secret::from_scalar(share)).write_to(store)?])
 }
 
 impl Acknowledgement {

@@ -14,6 +14,8 @@ pub enum Step {
     RegisterKey,
     AcknowledgeDealings,
     DeriveShare(Position),
+    /// Gets its share of this sharing from `q` other members (S20).
+    RepairShare(Position),
     EraseSecrets,
     /// Loses its view. Its durable history ends in the epoch of `oldest_log`, and `corrupt_file` is unreadable.
     Restart {
@@ -56,6 +58,8 @@ pub(crate) struct Member {
     pub needs_bundle: BitSet,
     /// The activated sharings in which a dealing does not cover it.
     pub uncovered: BitSet,
+    /// The sharings whose shares it has repaired since its last disk loss.
+    pub repaired: BitSet,
 }
 
 impl Member {
@@ -70,6 +74,7 @@ impl Member {
             needs_ciphertexts: BitSet::EMPTY,
             needs_bundle: BitSet::EMPTY,
             uncovered: BitSet::EMPTY,
+            repaired: BitSet::EMPTY,
         }
     }
 
@@ -95,6 +100,11 @@ impl Member {
             Step::RegisterKey => self.register_key(),
             Step::AcknowledgeDealings => self.acknowledge_dealings(log),
             Step::DeriveShare(sharing) => self.derive_share(log, sharing, served_bundles),
+            Step::RepairShare(sharing) if self.disk.floor.is_some_and(|floor| floor <= sharing) => {
+                self.disk.shares.insert(sharing);
+                self.repaired.insert(sharing);
+            }
+            Step::RepairShare(_) => {}
             Step::EraseSecrets => self.disk = self.compute_retained(rules, log),
             Step::Restart { oldest_log, corrupt_file } => {
                 return self.restart_node(rules, log, oldest_log, corrupt_file);
@@ -221,7 +231,7 @@ impl Member {
         // It generates another key for the head. An Open with the lost one equals a loss right after that Open.
         self.lost_keys.remove(log.get_head());
         (self.view, self.disk) = (View::new(), Disk::default());
-        self.log_store = None;
+        (self.log_store, self.repaired) = (None, BitSet::EMPTY);
     }
 
     fn list_keys(&self) -> BitSet {

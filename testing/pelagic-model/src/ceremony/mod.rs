@@ -215,6 +215,18 @@ impl CeremonyModel {
                 add_step(Step::RegisterKey);
             }
         }
+        for sharing in (member.view.list_live_sharings() - member.disk.shares).iter() {
+            let receivers = state.log.get_open(sharing).receivers;
+            let helpers = state.filter_members(receivers, |helper| {
+                helper.disk.shares.contains(sharing) && helper.view.list_live_sharings().contains(sharing)
+            });
+            if receivers.contains(member.id)
+                && !member.has_key(&state.log, sharing)
+                && helpers.len() >= QUORUM
+            {
+                add_step(Step::RepairShare(sharing));
+            }
+        }
         [Step::ApplyEntry, Step::EraseSecrets]
             .into_iter()
             .chain(state.certificates.iter().copied().map(Step::RecordFinal))

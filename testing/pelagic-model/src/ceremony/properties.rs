@@ -66,6 +66,14 @@ impl DesignModel for CeremonyModel {
                     && list_superseded(state).iter().any(has_lost)
             })
         }),
+        ("a member repairs its shares of two epochs", |_, state| {
+            let sealed = state.view.get_live().iter().filter(|live| live.log_id > state.view.final_log_id);
+            let sealed: BitSet = sealed.map(|live| live.sharing).collect();
+            state.iterate_correct().any(|member| {
+                let repaired = member.repaired & state.view.list_live_sharings();
+                !(repaired & sealed).is_empty() && !(repaired - sealed).is_empty()
+            })
+        }),
         ("a leaver returns without a registration", |_, state| {
             let has_left_before = |sharing| {
                 let earlier = state.log.list_activated().filter(|other| other < sharing);
@@ -119,8 +127,9 @@ fn is_recoverable(_: &CeremonyModel, state: &State) -> bool {
     state.view.list_live_sharings().iter().all(|sharing| {
         let receivers = state.log.get_open(sharing).receivers;
         let faulty = state.filter_members(receivers, |member| {
-            member.lost_keys.contains(state.log.get_key(sharing, member.id))
-                || member.lost_ciphertexts.contains(sharing)
+            (member.lost_keys.contains(state.log.get_key(sharing, member.id))
+                || member.lost_ciphertexts.contains(sharing))
+                && !is_repaired(state, member, sharing)
         });
         let served_bundles = state.list_stored_bundles(receivers - faulty);
         let can_sign = |member: &Member| {
@@ -128,6 +137,13 @@ fn is_recoverable(_: &CeremonyModel, state: &State) -> bool {
         };
         faulty.len() > FAULT_BOUND || (receivers - faulty).iter().all(|id| can_sign(state.get_member(id)))
     })
+}
+
+/// Returns whether `member` no longer counts as faulty in `sharing`: it has repaired its share, and no correct receiver needs
+/// a bundle that it may have lost. The model omits R5, which would restore those.
+fn is_repaired(state: &State, member: &Member, sharing: Position) -> bool {
+    member.repaired.contains(sharing)
+        && state.iterate_correct().all(|other| !(other.needs_bundle - other.disk.shares).contains(sharing))
 }
 
 fn is_secret(_: &CeremonyModel, state: &State) -> bool {

@@ -83,6 +83,14 @@ impl Member {
         self.disk.has_share && epoch < self.recovered_epoch_count && epoch <= self.get_newest_epoch()
     }
 
+    /// Applies S20. A member without a share has a floor once it may serve `latest`, in the epoch of its final height (M4).
+    pub fn can_request_share(&self, id: MemberId) -> bool {
+        let mut epochs =
+            compute_epoch(self.final_height)..self.recovered_epoch_count.min(self.get_newest_epoch() + 1);
+        self.required_height.is_some_and(|height| height <= self.final_height)
+            && epochs.any(|epoch| get_committee(epoch).contains(id))
+    }
+
     /// Takes in the final certificate of `height`. One of epoch 1 causes a jump, and a new poll.
     pub fn record_final(&mut self, id: MemberId, height: Height) {
         self.final_height = self.final_height.max(height);

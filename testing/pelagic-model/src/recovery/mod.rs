@@ -53,6 +53,8 @@ pub enum Step {
     Restart(Disk),
     /// The retired leaver starts without its data (S12), which counts as no restart.
     DeleteData,
+    /// A member without a share gets it back (S20). The model assumes that helpers exist.
+    RepairShare,
     RecordFinal(Height),
     RecordAnswer(MemberId),
     ApplySeal,
@@ -73,6 +75,7 @@ impl State {
                 member = Member::start_process(disk, self.final_height);
             }
             Step::DeleteData => member = Member::start_process(Disk::default(), self.final_height),
+            Step::RepairShare => member.disk.has_share = true,
             Step::RecordFinal(height) => member.record_final(id, height),
             Step::RecordAnswer(peer) if self.faulty.contains(peer) => {
                 member.record_answer(rules, peer, Disk { has_share: true, ..Disk::default() })
@@ -85,7 +88,7 @@ impl State {
         self.members[usize::from(id)] = member;
     }
 
-    /// Lists what member `id` may find at a restart: its disk, or any rollback if it is faulty.
+    /// Lists what member `id` may find at a restart: its disk, or any rollback or an empty disk if it is faulty.
     fn list_disks(&self, id: MemberId) -> Vec<Disk> {
         if !self.faulty.contains(id) {
             return vec![self.get_member(id).disk];
@@ -95,7 +98,7 @@ impl State {
         });
         let is_possible =
             |disk: &Disk| if disk.has_seal { self.is_sealed } else { disk.height <= HANDOFF_HEIGHT };
-        backups.filter(is_possible).collect()
+        backups.filter(is_possible).chain([Disk::default()]).collect()
     }
 }
 
@@ -136,6 +139,7 @@ impl Model for RecoveryModel {
                 steps.push(Step::DeleteData);
             }
             if state.restarted.contains(id) {
+                steps.extend(member.can_request_share(id).then_some(Step::RepairShare));
                 steps.extend((member.final_height + 1..=state.final_height).map(Step::RecordFinal));
                 steps.extend([Step::ApplySeal, Step::AdvanceRecovery]);
                 steps.extend((0..IDENTITY_COUNT).filter(|peer| *peer != id).map(Step::RecordAnswer));

@@ -37,6 +37,10 @@ impl DesignModel for RecoveryModel {
         ("a member signs, and withholds latest at the handoff height", |_, state| {
             state.members.iter().any(|member| member.can_sign(0) && member.required_height.is_none())
         }),
+        ("a member without a share may request it before the handoff height", |_, state| {
+            let member = state.get_member(1);
+            !member.disk.has_share && member.can_request_share(1) && member.final_height < HANDOFF_HEIGHT
+        }),
         ("the joiner starts without the seal after the handoff height, and signs", |_, state| {
             let joiner = state.get_member(JOINER);
             joiner.start_height == HANDOFF_HEIGHT && joiner.can_sign(1)

@@ -76,6 +76,16 @@ impl Member {
             }
     }
 
+    /// Applies S20 to the receiver. One that has its data has no need, since it can derive its share.
+    pub fn can_request_share(&self, rules: Rules) -> bool {
+        self.has_deleted_data
+            && self.instance != GENESIS
+            && get_committee(self.instance).contains(self.id)
+            && !self.has_key(self.instance)
+            && (self.floor.is_some_and(|floor| floor <= self.instance)
+                || !rules.is_enabled(Rule::RepairFloor))
+    }
+
     pub fn derive_share(&mut self) {
         self.keys.insert(self.instance);
     }

@@ -42,6 +42,8 @@ pub enum Action {
     /// The member learns and stores the decision of its instance.
     Advance(MemberId),
     DeriveShare(MemberId),
+    /// `q` other members that have not erased their shares return the member's to it (S20).
+    RepairShare(MemberId),
     /// A retired member deletes its data, and starts again. It `keeps_floor` unless its list of erased secrets is lost too.
     DeleteData {
         id: MemberId,
@@ -139,6 +141,11 @@ impl Model for RetirementModel {
             if member.can_derive_share(self.rules, &state.unregistered) {
                 actions.push(Action::DeriveShare(id));
             }
+            let helpers = state
+                .filter_members(get_committee(member.instance), |helper| helper.has_key(member.instance));
+            if member.can_request_share(self.rules) && helpers.len() >= QUORUM {
+                actions.push(Action::RepairShare(id));
+            }
             if member.is_polling {
                 self.list_recoveries(state, member, actions);
             }
@@ -173,7 +180,7 @@ impl Model for RetirementModel {
                     member.derive_share();
                 }
             }
-            Action::DeriveShare(id) => next.members[usize::from(id)].derive_share(),
+            Action::DeriveShare(id) | Action::RepairShare(id) => next.members[usize::from(id)].derive_share(),
             Action::DeleteData { id, keeps_floor, has_anchor } => {
                 next.members[usize::from(id)].delete_data(self.rules, keeps_floor, has_anchor);
                 next.deletion_count += 1;

@@ -5,7 +5,8 @@ use pelagic_model::{Invariant, RetirementBounds, RetirementModel, Rule, Rules, S
 use crate::{assert_actions, assert_invariants, assert_violation};
 
 /// The rules that this model checks, each with an invariant that depends on it.
-pub(crate) const DEPENDENCIES: [(Rule, Invariant); 9] = [
+pub(crate) const DEPENDENCIES: [(Rule, Invariant); 10] = [
+    (Rule::RepairFloor, Invariant::SingleSeal),
     (Rule::Floor, Invariant::SingleSeal),
     (Rule::FloorOfNewKeys, Invariant::SingleSeal),
     (Rule::FloorQuorum, Invariant::SingleSeal),

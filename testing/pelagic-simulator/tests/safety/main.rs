@@ -29,6 +29,7 @@ mod rollbacks;
 mod rosters;
 mod scrubs;
 mod secrets;
+mod share_repairs;
 mod support;
 mod tallies;
 mod unfinished_ceremonies;

@@ -127,7 +127,7 @@ fn registrant_that_crashes_delays_neither_this_repair_nor_the_next_beyond_a_minu
 }
 
 #[test]
-fn fourth_loss_of_one_member_is_repaired_after_the_long_gap() {
+fn fourth_loss_of_one_member_is_repaired_at_once_and_refreshed_after_the_long_gap() {
     let mut simulation = Simulation::new(Parameters {
         epoch_length: 43_200,
         config: Config { refresh_gap: Duration::from_millis(500), ..Config::default() },
@@ -137,14 +137,15 @@ fn fourth_loss_of_one_member_is_repaired_after_the_long_gap() {
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
     (0..3).for_each(|_| assert_loss_is_repaired(&mut simulation, 1, REPAIR_TIMEOUT));
     let started_at = simulation.now;
-    assert_loss_is_repaired(&mut simulation, 1, REPAIR_TIMEOUT);
+    assert_loss_is_repaired(&mut simulation, 1, Duration::from_secs(10));
+    let timeout = REPAIR_TIMEOUT - (simulation.now - started_at);
+    assert!(simulation.run_until(timeout, |simulation| simulation.get_counter("refreshes") == 4));
     let duration = simulation.now - started_at;
     assert!(duration >= Duration::from_secs(30), "R1: a fourth request was served after {duration:?}");
 }
 
 /// The seal has ended the log in which a refresh of the current epoch's sharing would be decided.
 #[test]
-#[should_panic(expected = "MissingShare { epoch: 0 }")]
 fn disk_loss_after_the_seal_is_repaired_within_a_minute() {
     let mut simulation = Simulation::new(Parameters { epoch_length: 600, ..Parameters::new_fault_free(1) });
     simulation.parameters.disk_losses = vec![DiskLoss::Wipe];

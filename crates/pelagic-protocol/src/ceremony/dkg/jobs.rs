@@ -5,13 +5,15 @@ use std::io;
 use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::{Complaint, Dealing};
+use pelagic_dkg::{Complaint, Dealing, RepairQuery};
 use pelagic_safety::{
-    Acknowledgement, CheckedCompletion, CheckedPart, DamagedCompletions, StoredSecret, VerifiedRegistration,
+    Acknowledgement, CheckedCompletion, CheckedPart, DamagedCompletions, RepairReceiver, StoredSecret,
+    VerifiedRegistration,
 };
 use pelagic_types::bytes::Hash;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::identifiers::{CeremonyId, LogPosition, PeerId};
+use pelagic_types::message::CeremonyMessage;
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::store::Store;
 
@@ -30,6 +32,21 @@ pub(crate) enum CeremonyResult {
     ShareRecovered {
         root: Hash,
         secrets: Vec<StoredSecret>,
+    },
+    /// The next round of the request of `receiver`.
+    RepairQueries {
+        receiver: Box<RepairReceiver>,
+        queries: BTreeMap<u16, RepairQuery>,
+    },
+    /// The helpers that have spoiled the repair of `root`.
+    RepairOffenders {
+        root: Hash,
+        offenders: Vec<u16>,
+    },
+    /// `message` is `None` if the query of `peer` is invalid.
+    RepairAnswered {
+        peer: PeerId,
+        message: Option<CeremonyMessage>,
     },
     BundlesSwept(SweptBundles),
 }

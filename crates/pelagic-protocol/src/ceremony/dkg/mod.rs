@@ -1,4 +1,4 @@
-//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol/ceremonies.md` has the rules K1 to K12.
+//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol/ceremonies.md` has the rules K1 to K13.
 //!
 //! ```text
 //! register -> Open -> deal -> acknowledge or complain -> complete -> Activate -> derive the share
@@ -23,8 +23,10 @@ mod participation;
 mod parts;
 mod receiver;
 mod registry;
+mod repair_server;
 mod selection;
 mod session;
+mod share_repairs;
 mod shares;
 #[cfg(test)]
 mod test_ceremony;
@@ -47,7 +49,9 @@ use pelagic_types::message::{CeremonyMessage, Request};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::CeremonyKind;
 use registry::{KeyDemand, Registry};
+use repair_server::RepairServer;
 pub(crate) use session::DealerObservations;
+use share_repairs::ShareRepairs;
 use shares::Shares;
 pub(crate) use transcript::read_archive;
 
@@ -67,6 +71,8 @@ pub(crate) struct Ceremonies {
     registry: Registry,
     participation: Participation,
     shares: Shares,
+    repairs: ShareRepairs,
+    repair_server: RepairServer,
     candidates: Candidates,
     /// When the last recovery ended.
     recovered_at: Option<Duration>,
@@ -84,6 +90,8 @@ impl Ceremonies {
             registry: Registry::default(),
             participation: Participation::new(retain_transcripts),
             shares: Shares::default(),
+            repairs: ShareRepairs::default(),
+            repair_server: RepairServer::default(),
             candidates: Candidates::default(),
             recovered_at: None,
             awaited_head: None,
@@ -127,6 +135,12 @@ impl Ceremonies {
                 if let Some(index) = log.get_current_epoch().committee.find_index(&sender) {
                     self.candidates.handle_objection(index, position, draft);
                 }
+            }
+            CeremonyMessage::RepairQuery { request, query } => {
+                self.repair_server.handle_query(log, sender, *request, query)?;
+            }
+            CeremonyMessage::RepairAnswer { request_id, answer } => {
+                self.repairs.handle_answer(context, sender, request_id, answer);
             }
         }
         Ok(())
@@ -259,6 +273,15 @@ impl Ceremonies {
                     session.handle_job_result(context, signer, result);
                 }
             }
+            CeremonyResult::RepairQueries { receiver, queries } => {
+                self.repairs.handle_queries(context, receiver, queries)
+            }
+            CeremonyResult::RepairOffenders { root, offenders } => {
+                self.repairs.handle_offenders(context, root, offenders)
+            }
+            CeremonyResult::RepairAnswered { peer, message } => {
+                self.repair_server.handle_answered(context, peer, message)
+            }
             CeremonyResult::BundlesSwept(swept) => self.shares.bundles.handle_swept(swept),
             CeremonyResult::ShareRecovered { root, secrets } => {
                 secrets.into_iter().for_each(|secret| signer.get_keys_mut().insert_secret(secret));
@@ -359,6 +382,18 @@ impl Ceremonies {
         if !(self.shares.is_deriving() && self.participation.extend_linger(context)) {
             self.participation.finish_pass(context, log, objects, downloader);
         }
+    }
+
+    /// K13: repairs this validator's lost shares, and helps the others with theirs. It follows [`Self::advance_ceremonies`].
+    pub fn advance_repairs(
+        &mut self,
+        context: &mut Context,
+        (signer, log, objects): (&Signer, &ControlLog, &mut Objects),
+        next_height: Height,
+        peers: &Peers,
+    ) {
+        self.repair_server.advance_queue(context, signer, log, objects);
+        self.repairs.advance_repairs(context, (signer, log, objects), &self.shares, next_height, peers);
     }
 
     /// R5: downloads the lost bundles that absent receivers need. Returns whether any remains.

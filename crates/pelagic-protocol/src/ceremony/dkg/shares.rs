@@ -34,7 +34,8 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    /// Returns whether only a later ceremony can replace this validator's share of `root`.
+    /// Returns whether this validator cannot derive its share of `root`. That stays so after a repair, so that a refresh
+    /// still supersedes the copy on the lost disk.
     pub fn is_unobtainable(&self, root: &Hash) -> bool {
         self.derivations.get(root) == Some(&Derivation::Impossible)
     }
@@ -44,8 +45,11 @@ impl Shares {
     }
 
     pub fn handle_recovered(&mut self, root: Hash, has_succeeded: bool) {
-        self.derivations.remove(&root);
-        self.derivations.extend((!has_succeeded).then_some((root, Derivation::Impossible)));
+        if !has_succeeded {
+            self.derivations.insert(root, Derivation::Impossible);
+        } else if !self.is_unobtainable(&root) {
+            self.derivations.remove(&root);
+        }
     }
 
     /// `log` must have reached the epoch of the highest final height. Returns whether it lacks the Open of a live

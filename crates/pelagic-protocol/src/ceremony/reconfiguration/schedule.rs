@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::{Entry, OpenHeader, OpenVersion};
 use pelagic_types::genesis::Schedule;
@@ -112,7 +113,6 @@ pub(crate) fn poll_open_plan(
 ) -> Option<OpenPlan> {
     let (head, current, schedule) = (log.get_head(), log.get_current_epoch(), context.genesis.schedule);
     let running_kind = log.get_running().map(|running| running.open.header.kind);
-    let source = current.get_newest_sharing();
     let gap = context.config.refresh_gap.min(schedule.phase_window * MAX_GAP_WINDOW_COUNT);
     let (kind, receivers) = match head.log.get_epoch().map(|epoch| schedule.compute_deadlines(epoch)) {
         _ if running_kind.is_some_and(|kind| kind != CeremonyKind::Refresh) => return None,
@@ -128,9 +128,8 @@ pub(crate) fn poll_open_plan(
             (CeremonyKind::Handoff, log.get_roster().or(default_roster)?)
         }
         Some(_) => {
-            let has_signed = current.has_finalized(&source) || next_height.0 == schedule.first_height;
             let is_allowed = running_kind.is_none()
-                && has_signed
+                && has_newest_sharing_signed(log, &schedule, next_height)
                 && current.refreshed_at.is_none_or(|time| {
                     time <= recovered_at || context.poll_deadline(Timer::Control, time + gap)
                 });
@@ -147,6 +146,29 @@ pub(crate) fn poll_open_plan(
         _ => Cause::Schedule,
     };
     Some(build_plan(log, kind, receivers, cause))
+}
+
+/// Returns whether a height, if there is one, is final under the newest sharing.
+fn has_newest_sharing_signed(log: &ControlLog, schedule: &Schedule, next_height: Height) -> bool {
+    let current = log.get_current_epoch();
+    current.has_finalized(&current.get_newest_sharing()) || next_height.0 == schedule.first_height
+}
+
+/// K13: returns whether a refresh that this validator asks for would replace the sharing `root` in the epoch of `root_log`
+/// after the short gap, or has done so.
+pub(crate) fn can_refresh_soon(
+    log: &ControlLog,
+    schedule: &Schedule,
+    next_height: Height,
+    (root_log, root): (ControlLogId, Hash),
+) -> bool {
+    let current = log.get_current_epoch();
+    let is_throttled = current.own_index.is_some_and(|index| log.get_refreshes().is_throttled(index));
+    root_log == log.get_head().log
+        && (root != current.get_newest_sharing()
+            || (is_before_lead(log, schedule, next_height)
+                && has_newest_sharing_signed(log, schedule, next_height)
+                && (!is_throttled || log.get_running().is_some())))
 }
 
 /// K1: returns the Open that becomes valid at the lead, if that starts soon and no ceremony would move the head first.

@@ -1,0 +1,223 @@
+//! A member gets a lost share back where no refresh can replace it (K13, S20).
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_dishonest::Behavior;
+use pelagic_dkg::{Repair, RepairQuery};
+use pelagic_protocol::types::message::{CeremonyMessage, Message};
+use pelagic_protocol::{CeremonyKind, SecretName};
+use pelagic_simulator::{DiskLoss, Envelope, Parameters, Role, Simulation};
+
+use crate::support::{
+    DISHONEST, TIMEOUT, filter_messages, is_activate_candidate, is_ready, list_secrets, list_unready_reasons,
+    mark_dishonest, replace_member, send_dishonest_message, start_joiner, wait_for_progress,
+};
+
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// The lead is 150 s.
+const EPOCH_LENGTH: u64 = 600;
+
+fn start_chain(committee_size: usize) -> Simulation {
+    let parameters =
+        Parameters { committee_size, epoch_length: EPOCH_LENGTH, ..Parameters::new_fault_free(1) };
+    let mut simulation = Simulation::new(parameters);
+    simulation.parameters.disk_losses = vec![DiskLoss::Wipe];
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
+    simulation
+}
+
+fn wait_for_seal(simulation: &mut Simulation) {
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_committee(1).is_some()));
+    simulation.advance_time(Duration::from_secs(2));
+}
+
+fn start_sealed_chain(committee_size: usize) -> Simulation {
+    let mut simulation = start_chain(committee_size);
+    wait_for_seal(&mut simulation);
+    simulation
+}
+
+fn count_shares(simulation: &Simulation, index: usize) -> usize {
+    let names = list_secrets(simulation, index);
+    names.iter().filter(|name| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }))).count()
+}
+
+fn is_repair_message(envelope: &Envelope) -> bool {
+    matches!(
+        Message::decode(&envelope.payload),
+        Ok(Message::Ceremony(CeremonyMessage::RepairQuery { .. } | CeremonyMessage::RepairAnswer { .. }))
+    )
+}
+
+fn replace_disks(simulation: &mut Simulation, indices: &[usize]) {
+    for &index in indices {
+        simulation.wipe_disk(index);
+        simulation.start_node(index);
+    }
+}
+
+/// Requires the members `indices` to be ready within a minute, and within epoch 0.
+#[track_caller]
+fn assert_ready_in_time(simulation: &mut Simulation, indices: &[usize]) {
+    let started_at = simulation.now;
+    simulation
+        .run_until(REPAIR_TIMEOUT, |simulation| indices.iter().all(|index| is_ready(simulation, *index)));
+    for &index in indices {
+        assert_eq!(list_unready_reasons(simulation, index), [], "member {index}");
+    }
+    assert!(simulation.get_final_height() < Some(EPOCH_LENGTH));
+    println!("members {indices:?} were ready after {:?}", simulation.now - started_at);
+}
+
+#[test]
+fn healthy_epochs_have_no_repair_message() {
+    let mut simulation = Simulation::new(Parameters { epoch_length: 40, ..Parameters::new_fault_free(1) });
+    simulation.set_message_filter(|envelope| {
+        assert!(!is_repair_message(envelope));
+        true
+    });
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(130)));
+}
+
+#[test]
+fn members_that_lose_their_disks_in_turn_after_the_seal_sign_in_both_epochs() {
+    let mut simulation = start_sealed_chain(4);
+    for index in 0..4 {
+        replace_disks(&mut simulation, &[index]);
+        assert_ready_in_time(&mut simulation, &[index]);
+    }
+    simulation.crash_node(0);
+    assert!(
+        simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH + 2))
+    );
+    let has_erased = |simulation: &Simulation| (1..4).all(|index| count_shares(simulation, index) == 1);
+    assert!(simulation.run_until(REPAIR_TIMEOUT, has_erased), "S10: a superseded share remains");
+}
+
+#[test]
+fn f_members_that_lose_their_disks_together_are_repaired_by_the_remaining_quorum() {
+    let mut simulation = start_sealed_chain(13);
+    replace_disks(&mut simulation, &[0, 1, 5, 12]);
+    assert_ready_in_time(&mut simulation, &[0, 1, 5, 12]);
+}
+
+#[test]
+fn leaver_joiner_and_staying_member_get_the_shares_of_their_own_epochs() {
+    let mut simulation = start_chain(4);
+    let (leaver, joiner) = (0, start_joiner(&mut simulation));
+    replace_member(&mut simulation, 1, leaver, joiner);
+    wait_for_seal(&mut simulation);
+    for (index, expected) in [(leaver, 1), (joiner, 1), (1, 2)] {
+        replace_disks(&mut simulation, &[index]);
+        assert_ready_in_time(&mut simulation, &[index]);
+        assert_eq!(count_shares(&simulation, index), expected, "node {index}");
+    }
+}
+
+#[test]
+fn member_that_loses_its_disk_during_the_handoff_signs_before_the_seal() {
+    let mut simulation = start_chain(4);
+    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        let ceremony = simulation.nodes[0].get_status().unwrap().ceremony;
+        ceremony.is_some_and(|ceremony| ceremony.kind == CeremonyKind::Handoff)
+    }));
+    replace_disks(&mut simulation, &[1]);
+    assert!(simulation.run_until(REPAIR_TIMEOUT, |simulation| count_shares(simulation, 1) == 1));
+    assert!(simulation.get_committee(1).is_none());
+    simulation.set_message_filter(|_| true);
+    assert_ready_in_time(&mut simulation, &[1]);
+    simulation.crash_node(2);
+    assert!(wait_for_progress(&mut simulation));
+}
+
+#[test]
+fn refresh_supersedes_the_repaired_share_of_the_next_epoch() {
+    let mut simulation = start_sealed_chain(4);
+    replace_disks(&mut simulation, &[1]);
+    assert_ready_in_time(&mut simulation, &[1]);
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH)));
+    assert!(simulation.run_until(REPAIR_TIMEOUT, |simulation| simulation.get_counter("refreshes") == 1));
+}
+
+/// The three follow the receiver, so its first request names them, and only a quorum of correct members remains.
+#[test]
+fn helpers_that_forge_or_withhold_their_summands_are_replaced() {
+    for is_silent in [false, true] {
+        let mut simulation = start_chain(13);
+        let members = simulation.list_members(simulation.get_committee(0).unwrap());
+        let offenders = members[1..4].to_vec();
+        for &index in &offenders {
+            simulation.crash_node(index);
+            simulation.nodes[index].role = Role::Dishonest(Behavior::ForgedSummands);
+            simulation.start_node(index);
+        }
+        wait_for_seal(&mut simulation);
+        simulation.set_message_filter(move |envelope| {
+            !(is_silent && offenders.contains(&envelope.sender) && is_repair_message(envelope))
+        });
+        replace_disks(&mut simulation, &members[..1]);
+        assert_ready_in_time(&mut simulation, &members[..1]);
+        assert!(simulation.get_counter("share_requests") > 2);
+    }
+}
+
+#[test]
+fn lost_queries_and_answers_are_repeated() {
+    let mut simulation = start_sealed_chain(4);
+    let lost_count = Rc::new(Cell::new(0));
+    let (counter, mut message_count) = (lost_count.clone(), 0);
+    simulation.set_message_filter(move |envelope| {
+        let is_lost = is_repair_message(envelope) && {
+            message_count += 1;
+            message_count % 3 == 0
+        };
+        counter.set(counter.get() + u32::from(is_lost));
+        !is_lost
+    });
+    replace_disks(&mut simulation, &[1]);
+    assert_ready_in_time(&mut simulation, &[1]);
+    assert!(lost_count.get() >= 4);
+}
+
+#[test]
+fn helper_answers_only_a_member_that_asks_for_its_own_share_of_a_live_sharing() {
+    let mut simulation = start_chain(4);
+    mark_dishonest(&mut simulation);
+    let root = simulation.nodes[0].read_certificate(1).unwrap().body.transcript_root;
+    let members = simulation.list_members(simulation.get_committee(0).unwrap());
+    let mut rng = RandomGenerator::from_seed([1; 32]);
+    let mut count_answers = |simulation: &mut Simulation, receiver: usize, signer: usize| {
+        let inbox = filter_messages(simulation, |_| true);
+        let own_index = members.iter().position(|index| *index == receiver).unwrap() as u16;
+        let helpers = Vec::from_iter((0..4).filter(|index| *index != own_index));
+        let key = &simulation.nodes[signer].keys.authentication_key;
+        let request = Repair::new(root, own_index, helpers, key, &mut rng).get_request().clone();
+        for index in (0..4).filter(|index| *index != DISHONEST) {
+            let request = Box::new(request.clone());
+            send_dishonest_message(
+                simulation,
+                index,
+                CeremonyMessage::RepairQuery { request, query: RepairQuery::Summand },
+            );
+        }
+        // An invalid query causes a ban.
+        simulation.advance_time(simulation.parameters.config.ban_duration * 2);
+        let is_answer =
+            |message: &Message| matches!(message, Message::Ceremony(CeremonyMessage::RepairAnswer { .. }));
+        inbox.take().iter().filter(|(_, message)| is_answer(message)).count()
+    };
+    let other = (DISHONEST + 1) % 4;
+    let cases = [(other, DISHONEST), (other, other), (DISHONEST, other), (DISHONEST, DISHONEST)];
+    assert_eq!(
+        cases.map(|(receiver, signer)| count_answers(&mut simulation, receiver, signer)),
+        [0, 0, 0, 3]
+    );
+    assert!(
+        simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH + 2))
+    );
+    assert_eq!(count_answers(&mut simulation, DISHONEST, DISHONEST), 0);
+}
