@@ -66,13 +66,9 @@ impl DesignModel for CeremonyModel {
                     && list_superseded(state).iter().any(has_lost)
             })
         }),
-        ("a member repairs its shares of two epochs", |_, state| {
-            let sealed = state.view.get_live().iter().filter(|live| live.log_id > state.view.final_log_id);
-            let sealed: BitSet = sealed.map(|live| live.sharing).collect();
-            state.iterate_correct().any(|member| {
-                let repaired = member.repaired & state.view.list_live_sharings();
-                !(repaired & sealed).is_empty() && !(repaired - sealed).is_empty()
-            })
+        ("a member has a repaired share of an epoch whose successor is sealed", |_, state| {
+            let mut ending = state.view.get_live().iter().filter(|live| live.log_id < state.view.log_id);
+            ending.any(|live| state.iterate_correct().any(|member| member.repaired.contains(live.sharing)))
         }),
         ("a leaver returns without a registration", |_, state| {
             let has_left_before = |sharing| {

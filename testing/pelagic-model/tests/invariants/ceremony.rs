@@ -52,7 +52,7 @@ fn holds_in_every_state_of_two_ceremonies_with_a_dishonest_member() {
     let report = assert_invariants(create_model(&[], DISHONEST_MEMBER), Search::DepthFirst);
     let expected = [
         "a member has a share again after a disk loss",
-        "a member repairs its shares of two epochs",
+        "a member has a repaired share of an epoch whose successor is sealed",
         "a leaver returns without a registration",
         "a member restarts below the ceremony of its share",
     ];

@@ -9,11 +9,12 @@ use pelagic_dishonest::Behavior;
 use pelagic_dkg::{Repair, RepairQuery};
 use pelagic_protocol::types::message::{CeremonyMessage, Message};
 use pelagic_protocol::{CeremonyKind, SecretName};
-use pelagic_simulator::{DiskLoss, Envelope, Parameters, Role, Simulation};
+use pelagic_simulator::{DiskLoss, Parameters, Role, Simulation};
 
 use crate::support::{
-    DISHONEST, TIMEOUT, filter_messages, is_activate_candidate, is_ready, list_secrets, list_unready_reasons,
-    mark_dishonest, replace_member, send_dishonest_message, start_joiner, wait_for_progress,
+    DISHONEST, TIMEOUT, filter_messages, is_activate_candidate, is_ready, is_repair_message, list_secrets,
+    list_unready_reasons, mark_dishonest, replace_member, send_dishonest_message, start_joiner,
+    wait_for_progress,
 };
 
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,13 +44,6 @@ fn start_sealed_chain(committee_size: usize) -> Simulation {
 fn count_shares(simulation: &Simulation, index: usize) -> usize {
     let names = list_secrets(simulation, index);
     names.iter().filter(|name| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }))).count()
-}
-
-fn is_repair_message(envelope: &Envelope) -> bool {
-    matches!(
-        Message::decode(&envelope.payload),
-        Ok(Message::Ceremony(CeremonyMessage::RepairQuery { .. } | CeremonyMessage::RepairAnswer { .. }))
-    )
 }
 
 fn replace_disks(simulation: &mut Simulation, indices: &[usize]) {

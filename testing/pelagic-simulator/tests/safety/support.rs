@@ -204,3 +204,10 @@ pub fn is_activate_candidate(envelope: &Envelope) -> bool {
         Ok(Message::Ceremony(CeremonyMessage::Candidate { kind: DraftKind::Activate(_), .. }))
     )
 }
+
+pub fn is_repair_message(envelope: &Envelope) -> bool {
+    matches!(
+        Message::decode(&envelope.payload),
+        Ok(Message::Ceremony(CeremonyMessage::RepairQuery { .. } | CeremonyMessage::RepairAnswer { .. }))
+    )
+}

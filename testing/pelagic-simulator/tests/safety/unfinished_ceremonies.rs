@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use pelagic_simulator::{Parameters, Simulation};
 
-use crate::support::{TIMEOUT, is_activate_candidate, is_ready, replace_member, start_joiner, stop_chain_at};
+use crate::support::{
+    TIMEOUT, is_activate_candidate, is_ready, is_repair_message, replace_member, start_joiner, stop_chain_at,
+};
 
 const MEMBER: usize = 1;
 
@@ -50,19 +52,18 @@ fn measure_longest_stall(simulation: &mut Simulation, epoch: u64) -> Duration {
     longest
 }
 
-/// R7 gives the refresh of log 12 about 20 phase windows, which is 4 s.
+/// The member stays unready, since it gets no answer to its repair either.
 #[test]
-fn refresh_that_cannot_end_defers_a_carry_over_only_for_a_limited_time_and_an_unready_member() {
+fn refresh_that_cannot_end_defers_no_carry_over() {
     let stalls = [start_short_epochs(), lose_disk_in_short_epochs()].map(|mut simulation| {
-        simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+        simulation
+            .set_message_filter(|envelope| !is_activate_candidate(envelope) && !is_repair_message(envelope));
         measure_longest_stall(&mut simulation, 14).as_millis()
     });
-    assert!(stalls[0] < 2000 && (2000..5000).contains(&stalls[1]), "the stalls are {stalls:?} ms");
+    assert!(stalls.iter().all(|stall| *stall < 2000), "the stalls are {stalls:?} ms");
 }
 
-/// Expected to fail: a CarryOver would abandon the refresh that replaces the lost share, so R7 defers it.
 #[test]
-#[should_panic(expected = "P6: finality paused")]
 fn refresh_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony() {
     let [control_stall, stall] = [start_short_epochs(), lose_disk_in_short_epochs()].map(|mut simulation| {
         simulation.parameters.max_latency = Duration::from_millis(250);
