@@ -58,3 +58,53 @@ impl Signer {
         live.next().map(|(_, epoch)| epoch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pelagic_types::config::Config;
+    use pelagic_types::identifiers::ControlLogId;
+    use pelagic_types::store::SecretStore;
+
+    use super::*;
+    use crate::SecretName;
+    use crate::test_support::{Fixture, MemoryStore, SharingHistory, create_position, create_rng};
+
+    fn create_signer(secrets: &[SecretName]) -> Signer {
+        let (fixture, store) = (Fixture::new(4), MemoryStore::default());
+        secrets.iter().for_each(|name| store.write_secret(&name.to_string(), &[1; 32]).unwrap());
+        let (genesis, identity) = (fixture.genesis.clone(), fixture.keys[0].clone());
+        let mut signer = Signer::new(genesis, identity, &store, &[], 0, &Config::default()).unwrap();
+        fixture.start_signing(&mut signer);
+        signer
+    }
+
+    fn start_repair(signer: &Signer, history: &SharingHistory) -> Option<RepairReceiver> {
+        signer.start_repair(&history.epochs, &history.sharings[0], vec![1, 2, 3], &mut create_rng())
+    }
+
+    #[test]
+    fn asks_only_for_a_share_at_or_above_the_floor() {
+        let mut history = SharingHistory::new();
+        history.activate_refresh(None);
+        let [low, high] = [0, 1].map(|index| SecretName::Floor(create_position(1, index)));
+        let results = [&[][..], &[low], &[high]].map(|floor| start_repair(&create_signer(floor), &history).is_some());
+        assert_eq!(results, [false, true, false]);
+    }
+
+    #[test]
+    fn asks_and_helps_only_after_recovery_and_while_the_sharing_is_live() {
+        let mut history = SharingHistory::new();
+        let share = history.activate_refresh(None);
+        let (signer, mut recovering) = (create_signer(&[share]), create_signer(&[share]));
+        recovering.suspend_signing(ControlLogId(1));
+        let request = start_repair(&signer, &history).unwrap().get_request().clone();
+        let list_roles = |signer: &Signer, history: &SharingHistory| {
+            let helper = signer.create_repair_helper(&history.epochs, &history.sharings[0], request.clone());
+            [start_repair(signer, history).is_some(), helper.is_some()]
+        };
+        assert_eq!([&signer, &recovering].map(|signer| list_roles(signer, &history)), [[true; 2], [false; 2]]);
+        history.activate_refresh(None);
+        history.finalize_sharing(1);
+        assert_eq!(list_roles(&signer, &history), [false; 2]);
+    }
+}

@@ -32,6 +32,7 @@ mod relocation;
 mod relocation_search;
 mod resizing;
 mod revived_shares;
+mod share_repairs;
 mod shares;
 mod shutdown;
 mod stored_bundles;
