@@ -87,7 +87,8 @@ mod tests {
         let mut history = SharingHistory::new();
         history.activate_refresh(None);
         let [low, high] = [0, 1].map(|index| SecretName::Floor(create_position(1, index)));
-        let results = [&[][..], &[low], &[high]].map(|floor| start_repair(&create_signer(floor), &history).is_some());
+        let results =
+            [&[][..], &[low], &[high]].map(|floor| start_repair(&create_signer(floor), &history).is_some());
         assert_eq!(results, [false, true, false]);
     }
 
@@ -102,7 +103,10 @@ mod tests {
             let helper = signer.create_repair_helper(&history.epochs, &history.sharings[0], request.clone());
             [start_repair(signer, history).is_some(), helper.is_some()]
         };
-        assert_eq!([&signer, &recovering].map(|signer| list_roles(signer, &history)), [[true; 2], [false; 2]]);
+        assert_eq!(
+            [&signer, &recovering].map(|signer| list_roles(signer, &history)),
+            [[true; 2], [false; 2]]
+        );
         history.activate_refresh(None);
         history.finalize_sharing(1);
         assert_eq!(list_roles(&signer, &history), [false; 2]);

@@ -14,6 +14,7 @@ mod genesis_seal;
 mod health;
 mod identities;
 mod isolation;
+mod late_receivers;
 mod locks;
 mod lost_registrations;
 mod lost_votes;

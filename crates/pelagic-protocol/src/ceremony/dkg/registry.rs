@@ -10,7 +10,7 @@ use pelagic_safety::{SecretName, Signer, VerifiedRegistration};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::{KeyRegistration, Open, OpenHeader, ReceiverKey};
 use pelagic_types::identifiers::{Height, LogPosition, PeerId};
-use pelagic_types::message::{CeremonyMessage, Request};
+use pelagic_types::message::{CeremonyMessage, Message, Request};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::CeremonyKind;
 
@@ -44,6 +44,8 @@ pub(super) struct Registry {
     due_at: Option<(OpenHeader, Timestamp)>,
     first_draft_at: Option<Timestamp>,
     overdue: OverdueMessages,
+    /// The receivers without a registration, once the window has closed. Each is asked only when it connects.
+    absent: Vec<PeerId>,
     /// When the request for a refresh is sent again.
     repeat_at: Duration,
 }
@@ -116,12 +118,16 @@ impl Registry {
         members.iterate_peers().filter(has_registered).count() >= members.get_weak_quorum()
     }
 
-    /// Sends `peer` again the own registration or, until there is one, the invitation.
+    /// Sends `peer` again the own registration or, until there is one, the invitation. An absent receiver is asked for its
+    /// own, since it may lack the roster.
     pub fn repeat_messages(&self, context: &mut Context, peer: PeerId) {
         if self.own.is_none() {
             self.key_holders.repeat_invitation(context, peer);
         }
         self.repeat_registration(context, [peer]);
+        if self.absent.contains(&peer) {
+            context.send_message([peer], Message::Request(Request::Registration(self.position)));
+        }
     }
 
     pub fn repeat_registration(&self, context: &mut Context, recipients: impl IntoIterator<Item = PeerId>) {
@@ -263,12 +269,17 @@ impl Registry {
             (plan.receivers.get_members().len() - missing.len(), missing.len());
         let request = Request::Registration(self.position);
         let interval = context.get_repeat_interval().max(context.get_spaced_broadcast_duration() / 2);
-        let missing = MissingSenders { present: missing, absent: Vec::new() };
         self.window.take_if(|(header, _)| *header != plan.header);
         let (_, window) = self.window.get_or_insert((plan.header, Window::default()));
-        // Until the own registration, the invitations ask for the same. An absent receiver repeats its own when it returns.
-        if (self.own.is_some() || !self.needs_key_holders) && !window.is_closed() {
-            self.overdue.require_messages(context, downloader, request, missing, interval);
+        self.absent.clear();
+        // Until the own registration, the invitations ask for the same.
+        if self.own.is_some() || !self.needs_key_holders {
+            if window.is_closed() {
+                self.absent = missing;
+            } else {
+                let missing = MissingSenders { present: missing, absent: Vec::new() };
+                self.overdue.require_messages(context, downloader, request, missing, interval);
+            }
         }
         window.poll_close(
             context,
