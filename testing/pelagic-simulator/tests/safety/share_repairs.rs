@@ -129,6 +129,28 @@ fn member_that_loses_its_disk_during_the_handoff_signs_before_the_seal() {
 }
 
 #[test]
+fn members_whose_refresh_the_handoff_supersedes_sign_before_the_seal() {
+    let mut simulation = start_chain(7);
+    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+    assert!(
+        simulation
+            .run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH / 2 - 20))
+    );
+    replace_disks(&mut simulation, &[1, 2]);
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        let ceremony = simulation.nodes[0].get_status().unwrap().ceremony;
+        ceremony.is_some_and(|ceremony| ceremony.kind == CeremonyKind::Refresh)
+    }));
+    assert_eq!(simulation.get_counter("share_requests"), 0);
+    let has_shares =
+        |simulation: &Simulation| [1, 2].iter().all(|index| count_shares(simulation, *index) == 1);
+    assert!(simulation.run_until(REPAIR_TIMEOUT, has_shares));
+    simulation.crash_node(3);
+    simulation.crash_node(4);
+    assert!(wait_for_progress(&mut simulation));
+}
+
+#[test]
 fn refresh_supersedes_the_repaired_share_of_the_next_epoch() {
     let mut simulation = start_sealed_chain(4);
     replace_disks(&mut simulation, &[1]);

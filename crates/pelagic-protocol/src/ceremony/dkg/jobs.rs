@@ -43,11 +43,8 @@ pub(crate) enum CeremonyResult {
         root: Hash,
         offenders: Vec<u16>,
     },
-    /// `message` is `None` if the query of `peer` is invalid.
-    RepairAnswered {
-        peer: PeerId,
-        message: Option<CeremonyMessage>,
-    },
+    /// Each peer with the answer to its query, if that is valid.
+    RepairsAnswered(Vec<(PeerId, Option<CeremonyMessage>)>),
     BundlesSwept(SweptBundles),
 }
 

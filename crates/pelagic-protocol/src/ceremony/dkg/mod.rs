@@ -279,8 +279,8 @@ impl Ceremonies {
             CeremonyResult::RepairOffenders { root, offenders } => {
                 self.repairs.handle_offenders(context, root, offenders)
             }
-            CeremonyResult::RepairAnswered { peer, message } => {
-                self.repair_server.handle_answered(context, peer, message)
+            CeremonyResult::RepairsAnswered(messages) => {
+                self.repair_server.handle_answered(context, messages)
             }
             CeremonyResult::BundlesSwept(swept) => self.shares.bundles.handle_swept(swept),
             CeremonyResult::ShareRecovered { root, secrets } => {

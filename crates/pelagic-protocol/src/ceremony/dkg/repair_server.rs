@@ -17,6 +17,9 @@ use crate::context::Context;
 use crate::job::JobQueue;
 use crate::sync::Objects;
 
+/// The queries of one job, which may have waited for a second behind those of a handoff. Each takes 5 ms with 400 members.
+const MAX_BATCH_SIZE: usize = 16;
+
 #[derive(Default)]
 pub(super) struct RepairServer {
     /// The newest query of each member for each live sharing, in the order of their first arrival.
@@ -50,7 +53,7 @@ impl RepairServer {
         Ok(())
     }
 
-    /// Starts the job for the first query that S20 allows, and drops those before it. Their senders repeat them.
+    /// Starts the job for the first queries that S20 allows, and drops the others before them. Their senders repeat those.
     pub fn advance_queue(
         &mut self,
         context: &mut Context,
@@ -58,31 +61,42 @@ impl RepairServer {
         log: &ControlLog,
         objects: &mut Objects,
     ) {
-        while !self.is_answering
-            && let Some((peer, request, query)) = self.queue.pop_front()
-        {
-            let (root, request_id) = (Bytes(request.root), Bytes(request.compute_id()));
-            if signer.get_keys().has_share(&root)
-                && let Some(sharing) = objects.request_sharing(context, root)
-                && let Some(helper) = signer.create_repair_helper(log.get_epochs(), &sharing, request)
-            {
-                self.is_answering = true;
-                let mut rng = context.get_rng().fork();
-                context.spawn_job(JobQueue::Arithmetic, move |_| {
-                    let answer = helper.answer_query(&query, &mut rng);
-                    let message = answer.map(|answer| CeremonyMessage::RepairAnswer { request_id, answer });
-                    Ok(CeremonyResult::RepairAnswered { peer, message })
-                });
-            }
+        if self.is_answering {
+            return;
         }
+        let allowed = std::iter::from_fn(|| self.queue.pop_front()).filter_map(|(peer, request, query)| {
+            let root = Some(Bytes(request.root)).filter(|root| signer.get_keys().has_share(root))?;
+            let (sharing, request_id) =
+                (objects.request_sharing(context, root)?, Bytes(request.compute_id()));
+            Some((peer, request_id, signer.create_repair_helper(log.get_epochs(), &sharing, request)?, query))
+        });
+        let batch = Vec::from_iter(allowed.take(MAX_BATCH_SIZE));
+        if batch.is_empty() {
+            return;
+        }
+        self.is_answering = true;
+        let mut rng = context.get_rng().fork();
+        context.spawn_job(JobQueue::Arithmetic, move |_| {
+            let messages = batch.into_iter().map(|(peer, request_id, helper, query)| {
+                let answer = helper.answer_query(&query, &mut rng);
+                (peer, answer.map(|answer| CeremonyMessage::RepairAnswer { request_id, answer }))
+            });
+            Ok(CeremonyResult::RepairsAnswered(messages.collect()))
+        });
     }
 
-    /// Sends `peer` the `message` with its answer. Without one, its query was invalid.
-    pub fn handle_answered(&mut self, context: &mut Context, peer: PeerId, message: Option<CeremonyMessage>) {
+    /// Sends each peer the message with its answer. Without one, its query was invalid.
+    pub fn handle_answered(
+        &mut self,
+        context: &mut Context,
+        messages: Vec<(PeerId, Option<CeremonyMessage>)>,
+    ) {
         self.is_answering = false;
-        match message {
-            Some(message) => context.send_message([peer], message),
-            None => context.report_misbehavior(peer, Misbehavior::InvalidRepairQuery),
+        for (peer, message) in messages {
+            match message {
+                Some(message) => context.send_message([peer], message),
+                None => context.report_misbehavior(peer, Misbehavior::InvalidRepairQuery),
+            }
         }
     }
 }
