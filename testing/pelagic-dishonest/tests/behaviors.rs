@@ -212,6 +212,9 @@ impl Run {
             Behavior::ForgedAggregates { .. } => {
                 unreachable!("`list_behaviors` omits it; the simulator's `aggregation` tests run it")
             }
+            Behavior::ForgedSummands => {
+                unreachable!("`list_behaviors` omits it; the simulator's `share_repairs` tests run it")
+            }
             Behavior::StallingCollector { .. } => {
                 unreachable!("`list_behaviors` omits it; the simulator's `repair` tests run it")
             }
