@@ -50,3 +50,6 @@ member that stays unrestored counts, and the time grows from there. A lost disk 
 A limit that keeps P6 leaves every lost share lost, so that `f + 1` disk losses at any distance in time lose the group key. Keeping both needs the ceremony across
 logs of the first option above. The pause stays, as a known issue instead of an exception in `security.md`.
 `refresh_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony` is expected to fail.
+
+**The pause is removed.** A [repair](../design/share-repair.md) needs no log entry, so it outlasts any number of CarryOvers. The deferral and its file are deleted, and that test is an ordinary one. A dishonest claim
+to be unready pauses nothing any more either. The cost: on such a chain no refresh ever ends, so the share on a lost disk stays valid. A roster still takes no effect; [resuming a handoff](../design/ceremonies-across-the-seal.md#resuming-a-handoff) was not built.

@@ -48,4 +48,4 @@ The product needs more than the model shows:
 - The dealers, the endorsers and the voters of an entry are one committee everywhere: in the session, the candidates, R3's check, S15 and the simulator's checker.
 - A lost disk needs two refreshes, since it has lost the next epoch's share too. A loss while the handoff runs still waits for the seal.
 
-This is the one to build. It was not built for lack of time, not because it failed.
+It did not fail, but a [repair of the one share](share-repair.md) needs none of this, and was built instead.

@@ -31,3 +31,6 @@ The unpatched simulator never has a second slice, and its dishonest members obje
 - Once the window of the early registrations has closed, nobody asks for one. A receiver that starts between then and the lead, and whose chain node lacks the roster, then gets its share under its identity's key.
 - The pause after a batch of proofs is three times the job's elapsed time, including its wait in the queue and a stopped process. It applies while finality lags, and while any dealer's new dealing is being downloaded.
 - Completions that wait for their verdict fill the download window, and so can delay the dealings to which they yield.
+
+The first lead [was a bug](../bugs/new-late-receiver-never-registers.md). The last did not reproduce: an instrumented simulator counted no dealing that waited only for such completions, in two busy handoffs of 66 and 120 members,
+`small-handoff`, 30 seeds of `overload` and 100 of `handoff`. Exempting dealings from that backlog changed no figure of the two handoffs, so it was left out. It needs four seconds of downloads that await verification, which 400 members on slow processors may still reach.
