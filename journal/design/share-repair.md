@@ -32,9 +32,9 @@ Disks that are replaced in turn during one lead now all hold shares of one shari
 
 | model | change | result |
 | --- | --- | --- |
-| ceremony | a member with a floor gets any live share that `q` others hold, and then counts as correct | no violation in the tests' searches, nor in CEREMONY_RESULT |
-| retirement | the same for a former member that has deleted its data | none in any state. **Without the floor it forks**, although `q` helpers still take the sharing for live: they may all lag |
-| recovery | a faulty member may restart empty, and gets a share as soon as it may ask | none in any state |
+| ceremony | a member with a floor gets any live share that `q` others hold, and then counts as correct | no violation in the tests' searches, nor in all 6.8 million states of four entries with a disk loss |
+| retirement | the same for a former member that has deleted its data | none in 23.0 million states. **Without the floor it forks**, although `q` helpers still take the sharing for live: they may all lag |
+| recovery | a faulty member may restart empty, and gets a share as soon as it may ask | none in 1.6 million states |
 
 ## Measurements
 
@@ -45,6 +45,8 @@ Disks that are replaced in turn during one lead now all hold shares of one shari
 
 One run each, on a shared core with IFMA. Real processes were ready 6.1 s after a loss with 4 members, where the former build was not after 60 s. Of 64 on five cores, 21 wiped ones had their shares after 1.7 s, and
 were ready 15 s later, after S15's 16 heights. In the simulator, 33 of 100 had both shares after 1.5 s. A simulation of 400 was stopped after seven minutes without a result.
+
+3,000 seeds of `disk-losses` passed, with 11,204 requests for a repair. Of the 2,000 mixed ones, 1733 is an expected failure and did not run, and 1461 fails with the same 74 late heights without this change.
 
 A first version answered one query per job. During a handoff each job waits behind others of up to a second, so 133 receivers could have needed minutes; that is by calculation. A job now has up to 16.
 
