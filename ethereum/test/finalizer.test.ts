@@ -112,7 +112,7 @@ async function createFixture(context: TestContext, certifiedHeight: number) {
     );
     return { engine, finalizer, client };
   };
-  return { node, provider, relay, startProxy, ...(await startProxy()) };
+  return { node, provider, relay, certificates, startProxy, ...(await startProxy()) };
 }
 
 /** Answers the next update with `fault`. The result passes that update on to the node. */
@@ -280,6 +280,49 @@ test("continues at once after the restart of a node that has lost an update", as
   await client.setHead(getHash(6));
   assert.equal(node.tags.latest, getHash(6));
 });
+
+test("continues at once if only another call has seen the node's restart", async (context) => {
+  const { node, provider, client } = await createFixture(context, 3);
+  await client.setHead(getHash(4));
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(5)));
+  const { sendRequest } = Endpoint.prototype;
+  const refusal = Object.assign(new Error("connect"), { code: "ECONNREFUSED" });
+  const { mock } = context.mock.method(
+    Endpoint.prototype,
+    "sendRequest",
+    function (this: Endpoint, target: string, init?: RequestInit) {
+      const isNode = this.origin === new URL(provider.url).origin;
+      return isNode ? Promise.reject(refusal) : sendRequest.call(this, target, init);
+    },
+  );
+  await assert.rejects(client.importBlock({ blockHash: getHash(6) }), { message: "connect" });
+  mock.restore();
+  await client.setHead(getHash(6));
+  assert.equal(node.tags.latest, getHash(6));
+});
+
+for (const [cause, lostHash, nodeHeight] of [
+  ["contradicts a later certificate", getHash(5, 5), 4],
+  ["is below the node's head", getHash(5), 7],
+] as const) {
+  test(`does not repeat a lost update whose head ${cause}`, async (context) => {
+    const { node, provider, certificates, client } = await createFixture(context, 3);
+    await client.setHead(getHash(4));
+    withholdUpdate(provider, breakConnection);
+    await assert.rejects(client.setHead(lostHash));
+    node.tags.latest = getHash(nodeHeight);
+    const newest = { height: 5, block_hash: computeBlockHash(5) };
+    context.mock.method(certificates, "getNewest", () => newest);
+    const getTime = performance.now.bind(performance);
+    context.mock.method(performance, "now", () => getTime() + TOKEN_LIFETIME_MS);
+    await client.setHead(getHash(8));
+    assert.deepEqual(
+      node.updates.map(({ headBlockHash }) => headBlockHash),
+      [getHash(4), getHash(8)],
+    );
+  });
+}
 
 test("lets no update overtake one of an earlier process", {
   todo: "expected to fail: the proxy stores nothing, so it knows no update from before its start",

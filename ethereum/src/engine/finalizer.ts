@@ -62,7 +62,7 @@ export class Finalizer {
     const engine = this.#engine;
     const lastUpdate = await this.#runWithTimeout(async () => {
       // Without the proxy, a copy of an earlier update would undo the consensus client's later ones.
-      if (this.#hasProxy) await engine.updates.settleUpdate();
+      if (this.#hasProxy) await this.#settleUpdate();
       return this.#lastUpdate;
     });
     const [head, safe, finalized] = await Promise.all([
@@ -96,6 +96,26 @@ export class Finalizer {
       this.#expectedFinal = final;
       await engine.updateForkChoice(choice);
       return { finalizedHeight: final.height, isInterrupted: false };
+    });
+  }
+
+  /** Checks the copy of a lost update again, since the certificates and the node can have advanced. */
+  #settleUpdate(): Promise<void> {
+    const engine = this.#engine;
+    return engine.updates.settleUpdate(async (choice) => {
+      const [head, latest] = await Promise.all([
+        engine.findBlock(choice.headBlockHash),
+        engine.chain.getHead(0),
+      ]);
+      // A node that has lost the block gets it from the consensus client, with a new update.
+      if (head === undefined || head.height < latest.height) return undefined;
+      try {
+        return await engine.chain.runWithRecheck(() => this.#amendForkChoice(choice));
+      } catch (error) {
+        const { code } = Problem.fromError(error);
+        if (code === "chain_diverged" || code === "no_certificates") return undefined;
+        throw error;
+      }
     });
   }
 
@@ -142,7 +162,7 @@ export class Finalizer {
   ): Promise<UpdateReply | undefined> {
     const { updates } = this.#engine;
     return this.#runExclusively(async () => {
-      await updates.settleUpdate();
+      await this.#settleUpdate();
       const choice = await this.#engine.chain.runWithRecheck(() =>
         this.#amendForkChoice(requested),
       );

@@ -116,7 +116,10 @@ export class EngineProxy {
 
   /** Sends the node's response as `reply`, and returns its `result`. */
   async #forwardRequest(body: BodyInit, reply: Reply, signal: AbortSignal): Promise<unknown> {
-    const response = await this.#engine.sendRequest(body, signal);
+    const response = await this.#engine.sendRequest(body, signal).catch((error: unknown) => {
+      this.#engine.updates.recordFailure(error);
+      throw error;
+    });
     const content = Buffer.from(await response.arrayBuffer());
     reply.status(response.status).type("json").send(content);
     return Object(parseJson(content)).result;

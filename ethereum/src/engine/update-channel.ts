@@ -3,7 +3,8 @@
  *
  * Such an update is lost, on its way, or queued in the node. It is no longer on its way once the node
  * shows its effect, refuses connections, or would refuse its token. The node runs updates in their
- * order of arrival, so the answer to a copy then shows that it is no longer queued either.
+ * order of arrival, so the answer to a copy then shows that it is no longer queued either. An obsolete
+ * update gets no copy. The next update still runs after it.
  */
 import type { Hash } from "viem";
 import { describeError, Problem } from "../problem.ts";
@@ -70,12 +71,22 @@ export class UpdateChannel {
     }
   }
 
-  /** Throws `engine_failed` while the node may still apply an earlier update. */
-  async settleUpdate(): Promise<void> {
+  /** Takes the `error` of any request to the node. It may overlap other calls. */
+  recordFailure(error: unknown): void {
+    if (this.#unanswered && isConnectionRefusal(error)) this.#unanswered.arrivalDeadlineMs = 0;
+  }
+
+  /**
+   * Throws `engine_failed` while the node may still apply an earlier update. `reviseChoice` returns
+   * the fork choice of its copy, or undefined if it is obsolete.
+   */
+  async settleUpdate(
+    reviseChoice: (choice: ForkChoice) => Promise<ForkChoice | undefined>,
+  ): Promise<void> {
     const update = this.#unanswered;
     if (update === undefined) return;
     const hasChoice = await this.#node.hasForkChoice(update.choice).catch((error: unknown) => {
-      if (isConnectionRefusal(error)) update.arrivalDeadlineMs = 0;
+      this.recordFailure(error);
       throw error;
     });
     const remainingMs = Math.ceil(update.arrivalDeadlineMs - performance.now());
@@ -86,7 +97,9 @@ export class UpdateChannel {
           `apply it; later ones are refused for up to ${remainingMs} ms`,
       );
     }
-    await this.sendUpdate(update.choice);
+    const choice = await reviseChoice(update.choice);
+    if (choice) await this.sendUpdate(choice);
+    else this.#unanswered = undefined;
   }
 }
 
