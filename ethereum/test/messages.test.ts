@@ -218,6 +218,43 @@ test("spends at most its budget in any day of restarts if the state directory is
   }
 });
 
+test("grows its budget while it is idle if the state directory is unusable", (context) => {
+  const [file, hourMs] = [join(writeTemporaryFile(context, ""), "budget.json"), 3_600_000];
+  const allowances = [0, 12, 24, 240].map((hour) =>
+    new Budget(20, () => file, String, 0).computeAllowance(100n, hour * hourMs),
+  );
+  assert.deepEqual(allowances, [0n, 5n, 10n, 10n]);
+});
+
+test("keeps the budget across a restart that erases the state directory", {
+  todo: "expected to fail: an empty directory is taken for a first start",
+}, (context) => {
+  const [, allowance] = [100n, 85n].map((balance) => {
+    const file = join(createTemporaryDirectory(context), "budget.json");
+    return new Budget(20, () => file, String).computeAllowance(balance, 0);
+  });
+  assert.ok((allowance as bigint) <= 5n, `the allowance is ${allowance}, expected at most 5`);
+});
+
+test("delivers past a message that its budget does not cover if the state directory is unusable", async (context) => {
+  await sendMessage(PAYLOADS.accept, [encodeGasAttribute(5_000_000n)]);
+  await sendMessage(PAYLOADS.accept);
+  const [expensive, cheap] = await finalizeMessages();
+  const { baseFeePerGas } = await client.getBlock();
+  const gasPrice = 2n * (baseFeePerGas ?? 0n) + (await client.estimateMaxPriorityFeePerGas());
+  // A tenth of this balance per day pays for 100,000 gas per second.
+  await client.setBalance({ ...RELAYER, value: gasPrice * 100_000n * 864_000n });
+  await client.mine({ blocks: 1 });
+  const options = { "max-message-gas": 6_000_000 };
+  const unusableDirectory = join(writeTemporaryFile(context, ""), "state");
+  const relayer = startRelayer(context, { ...options, "state-directory": unusableDirectory });
+  await waitForDelivery([cheap as LogProof]);
+  assert.equal(await getStatus(expensive), PENDING);
+  await relayer.stopProcess("SIGKILL");
+  startRelayer(context, options);
+  await waitForDelivery([expensive]);
+});
+
 test("sends nothing at a restart that its budget does not cover if the state directory is unusable", async (context) => {
   await sendMessage(PAYLOADS.accept);
   const proofs = await finalizeMessages();

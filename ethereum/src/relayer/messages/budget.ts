@@ -22,10 +22,20 @@ export class Budget {
   /** The highest balance of each interval of `RESOLUTION_MS` since the Unix epoch. */
   #balances = new Map<number, bigint>();
   readonly isStored: boolean;
-  #firstSample: { readonly balance: bigint; readonly timeMs: number } | undefined;
+  #firstBalance: bigint | undefined;
+  #startTimeMs: number | undefined;
 
-  /** `getFile` can throw, as for a user without a home directory. */
-  constructor(percent: number, getFile: () => string, logWarning: (message: string) => void) {
+  /**
+   * `getFile` can throw, as for a user without a home directory. A budget without a file grows from
+   * the Unix time `startTimeMs`, by default that of the first sample.
+   */
+  constructor(
+    percent: number,
+    getFile: () => string,
+    logWarning: (message: string) => void,
+    startTimeMs?: number,
+  ) {
+    this.#startTimeMs = startTimeMs;
     this.#percent = BigInt(percent);
     this.#getFile = getFile;
     this.#logWarning = logWarning;
@@ -51,9 +61,10 @@ export class Budget {
     }
     const highest = recent.map(([, sample]) => sample).reduce(getMaximum, balance);
     if (this.isStored) return balance - (highest * (100n - this.#percent)) / 100n;
-    this.#firstSample ??= { balance, timeMs };
-    const { balance: firstBalance, timeMs: startTimeMs } = this.#firstSample;
-    const uptimeMs = BigInt(Math.floor(timeMs - startTimeMs));
+    this.#firstBalance ??= balance;
+    this.#startTimeMs ??= timeMs;
+    const firstBalance = this.#firstBalance;
+    const uptimeMs = BigInt(Math.floor(timeMs - this.#startTimeMs));
     const accrued = (firstBalance * this.#percent * uptimeMs) / (200n * BigInt(WINDOW_MS));
     return balance - getMaximum(highest - (highest * this.#percent) / 200n, firstBalance - accrued);
   }

@@ -67,7 +67,7 @@ export class Deliverer {
 
   /** Returns whether it has sent a transaction. */
   async deliverBatch(): Promise<boolean> {
-    const { queue, sender } = this.#route;
+    const { budget, queue, sender } = this.#route;
     const candidates = await queue.loadMessages();
     const otherKind = this.#lastKind === "fresh" ? "deferred" : "fresh";
     const kind = candidates[otherKind].length > 0 ? otherKind : this.#lastKind;
@@ -82,17 +82,16 @@ export class Deliverer {
           // A further attempt completes the same batch.
           const pending = await this.#listPending(batch.length > 0 ? batch : messages, state);
           const maxGas = Math.floor(Number(state.maxGas) * BATCH_GAS_SHARE);
-          const selected = pending
-            .filter((message) => this.#checkGas(message, maxGas))
+          const eligible = pending.filter((message) => this.#checkGas(message, maxGas));
+          if (pending.length > 0 && eligible.length === 0) batch = [];
+          if (eligible.length === 0) return undefined;
+          const minGas = Math.min(...eligible.map(computeMessageGas));
+          const affordableGas = await this.getAffordableGas(state, minGas);
+          const selected = eligible
+            .filter((message) => budget.isStored || computeMessageGas(message) <= affordableGas)
             .slice(0, maxSize)
             .sort((left, right) => left.nonce - right.nonce);
-          if (pending.length > 0 && selected.length === 0) batch = [];
-          if (selected.length === 0) return undefined;
-          const minGas = computeMessageGas(selected[0] as Message);
-          batch = selectBatch(
-            selected,
-            Math.min(maxGas, await this.getAffordableGas(state, minGas)),
-          );
+          batch = selectBatch(selected, Math.min(maxGas, affordableGas));
           return this.#encodeCall(batch);
         })
         .catch((error: unknown) => this.#throwRejection(error));

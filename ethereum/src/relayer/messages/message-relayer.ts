@@ -68,6 +68,7 @@ export async function runMessageRelayer(
       options.dailyBudgetPercent,
       () => join(getDirectory(), fileName),
       (message) => service.logWarning({ option: "state-directory" }, message),
+      Date.now(),
     );
     const queue = new MessageQueue(source, destination);
     const route = { source, destination, queue, budget, rpc, sender };
