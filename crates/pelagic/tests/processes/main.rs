@@ -39,5 +39,6 @@ mod stored_bundles;
 mod stored_data;
 mod stored_switch;
 mod support;
+mod three_way_forks;
 mod upgrades;
 mod wrapping_keys;
