@@ -25,6 +25,9 @@ A damaged trailer left the same bytes as two further commits whose copies are al
 | Fill the files with frames instead of zeros | Each replacement would have to fill its file again, on the critical path. Not built. |
 | **Use a frame that the last pass over the file has left, and write an empty one only where there is none** | Chosen. A snapshot of several blocks gets one in front too, since damage to it left no valid frame in the first two blocks. |
 
+**A mistake.** That snapshot first had the kind of any entry. If a torn write kept the file's old first block, a start appended the snapshot to that block's outdated records.
+Seeds 13 and 20 of the crash tests found it, whereas CI runs three. It has its own kind now (`large_snapshot_without_its_first_block_is_not_appended_to_an_old_entry`).
+
 **Cost.** A third block per write in a process's first pass over a file, and for a commit or a former frame of over 4 KiB: 18 of 20 small commits in the first pass, and none in the second. No further write or sync. Latency was not measured.
 
 The command above then refused 132 of 8,298 starts after one block and a crash, and 2,685 of 21,471 after any two. Terminators add blocks to damage, so the totals differ.

@@ -34,6 +34,8 @@ pub(super) enum FrameKind {
     ReplacementTrailer = 2,
     /// None. It shows that no later write has covered its block. Directories before version 7 have none.
     Terminator = 3,
+    /// All, as the first entry of a file that starts with a terminator. After a torn write, it may follow an old entry.
+    Snapshot = 4,
 }
 
 /// A valid frame of [`Format::Mirrored`].
@@ -77,6 +79,7 @@ impl Frame {
             FrameKind::AppendTrailer,
             FrameKind::ReplacementTrailer,
             FrameKind::Terminator,
+            FrameKind::Snapshot,
         ];
         let (kind, mut records) = (*kinds.get(usize::from(*kind))?, Vec::new());
         (decode_records(payload, &mut records)? && end_offset.is_multiple_of(BLOCK_SIZE)).then_some(Self {

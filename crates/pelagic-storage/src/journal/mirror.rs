@@ -62,9 +62,13 @@ impl Entries {
             FrameKind::AppendTrailer
         };
         let (terminator, mut frames) = ((FrameKind::Terminator, &[][..]), Vec::with_capacity(4));
-        frames.extend((offset == 0 && entry_size > BLOCK_SIZE).then_some(terminator));
-        let entry_end = offset + frames.len() * BLOCK_SIZE + entry_size;
-        frames.extend([(FrameKind::Entry, entry_records), (trailer_kind, new_records)]);
+        if offset == 0 && entry_size > BLOCK_SIZE {
+            frames.extend([terminator, (FrameKind::Snapshot, entry_records)]);
+        } else {
+            frames.push((FrameKind::Entry, entry_records));
+        }
+        let entry_end = offset + (frames.len() - 1) * BLOCK_SIZE + entry_size;
+        frames.push((trailer_kind, new_records));
         if compute_frame_size(new_records) > BLOCK_SIZE {
             frames.insert(frames.len() - 1, terminator);
         } else if !witness_offsets.contains(&(entry_end + BLOCK_SIZE)) {

@@ -37,14 +37,15 @@ struct FileScan {
 impl FileScan {
     fn new(content: &[u8], file_index: usize) -> Self {
         let mut scan = Self { records: Vec::new(), sequence: None, end_offset: 0, is_terminated: false };
-        // A terminator precedes a first entry of several blocks. After a torn replacement, another entry may follow it.
+        let mut entry_kind = FrameKind::Entry;
+        // After a torn replacement, the terminator and the snapshot may be of different commits.
         if let Some(Frame { kind: FrameKind::Terminator, sequence, .. }) = Frame::decode(content, 0)
             && Frame::decode(content, BLOCK_SIZE).is_some_and(|frame| frame.sequence == sequence)
         {
-            scan.end_offset = BLOCK_SIZE;
+            (scan.end_offset, entry_kind) = (BLOCK_SIZE, FrameKind::Snapshot);
         }
         while let Some(frame) = Frame::decode(content, scan.end_offset) {
-            if frame.kind != FrameKind::Entry {
+            if frame.kind != std::mem::replace(&mut entry_kind, FrameKind::Entry) {
                 scan.is_terminated = scan.sequence == Some(frame.sequence);
                 break;
             }

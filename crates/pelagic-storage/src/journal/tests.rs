@@ -104,6 +104,17 @@ fn two_torn_replacements_do_not_form_an_outdated_snapshot() {
     }
 }
 
+/// The old first entry has the sequence number that would precede the snapshot in an append.
+#[test]
+fn large_snapshot_without_its_first_block_is_not_appended_to_an_old_entry() {
+    let (directory, mut journal) = create_journal(&[(b"old", true), (b"vote", false)]);
+    let (path, _) = locate_entries(&journal, 1);
+    let first_block = fs::read(&path).unwrap()[..BLOCK_SIZE].to_vec();
+    journal.commit_records(vec![vec![7; 9000]], true).unwrap();
+    patch_file(&path, &first_block, 0);
+    assert!(read_records(&directory).unwrap() == [[7; 9000]]);
+}
+
 #[test]
 fn restores_any_corrupt_byte_of_one_file_and_reports_one_in_both() {
     // The last commit is an append, a replacement, or the one that starts the other file over.
