@@ -320,17 +320,38 @@ fn joiners_know_the_leader_and_the_standing_collectors_at_their_first_height() {
     }
 }
 
-/// Each of the four steps of a fork takes 110 ms. A vote quorum that only the leader makes adds 40 ms.
-#[test]
-fn each_region_combines_the_votes_of_an_exact_quorum_at_a_fork() {
-    let parameters =
-        Parameters { committee_size: 13, max_block_jitter: Duration::ZERO, ..Parameters::new_fault_free(0) };
-    let measurement = Scenario::CrashesAndForks.measure_latency(parameters, 16);
-    let tail = Percentiles::from_latencies(measurement.latencies.clone()).tail;
-    assert!((440..500).contains(&tail.as_millis()), "{measurement}");
+/// Returns the p99 of the 16 heights that start 5 s after `f` members have crashed and the forks have begun, in milliseconds.
+fn measure_first_forks(seed: u64) -> u128 {
+    let parameters = Parameters {
+        committee_size: 13,
+        max_block_jitter: Duration::ZERO,
+        ..Parameters::new_fault_free(seed)
+    };
+    Percentiles::from_latencies(Scenario::CrashesAndForks.measure_latency(parameters, 16).latencies)
+        .tail
+        .as_millis()
 }
 
-/// The same limit holds for every height, once the collectors have settled.
+/// Each of the four steps of a fork takes 110 ms. A vote quorum that only the leader makes adds 40 ms.
+/// The median of seven seeds omits those of the next test.
+#[test]
+fn each_region_combines_the_votes_of_an_exact_quorum_at_a_fork() {
+    let mut tails_ms = Vec::from_iter((0..7).map(measure_first_forks));
+    tails_ms.sort_unstable();
+    assert!((440..500).contains(&tails_ms[3]), "{tails_ms:?}");
+}
+
+/// Expected to fail: "A region without a collector" in docs/known-issues.md. About one seed in twelve does.
+#[test]
+#[should_panic(expected = "the p99 is")]
+fn each_region_has_its_collectors_five_seconds_after_their_crashes() {
+    for seed in 0..100 {
+        let tail_ms = measure_first_forks(seed);
+        assert!((440..500).contains(&tail_ms), "seed {seed}: the p99 is {tail_ms} ms");
+    }
+}
+
+/// Once the collectors have settled, every height keeps the limit of 500 ms.
 #[test]
 fn settled_regions_combine_the_votes_of_an_exact_quorum_at_every_fork() {
     let mut simulation = start_chain(Parameters {
