@@ -18,3 +18,6 @@ would omit the ceremony, and judge candidates as if no member had been absent. A
 
 **Tests.** `epoch_is_readable_without_the_source_of_a_refreshed_sharing` is expected to fail. The control is
 `epoch_is_readable_with_the_source_of_a_refreshed_sharing`.
+
+**A second look, by reading.** The report cannot be fixed: the ceremony's data exists on no disk. The candidate check could take the absent members from the last refresh that 0.2 decided in the epoch, which every complete log has.
+But a validator whose log is incomplete would then give another list instead of refusing, and so split the roster. That would risk a wrong answer on every chain of 0.2, to spare a few of them one epoch without a change of members. It was not built.

@@ -40,5 +40,6 @@ mod stored_data;
 mod stored_switch;
 mod support;
 mod three_way_forks;
+mod transcripts;
 mod upgrades;
 mod wrapping_keys;

@@ -218,7 +218,7 @@ impl Ceremonies {
     }
 
     pub fn take_observations(&mut self) -> Option<DealerObservations> {
-        Some(self.participation.get_session()?.take_observations())
+        Some(self.participation.get_observed_session()?.take_observations())
     }
 
     /// Returns the header of the handoff that each member of `committee` proposes, if it does.
@@ -265,6 +265,11 @@ impl Ceremonies {
             }
             CeremonyResult::Prepared(parameters) => {
                 self.participation.handle_prepared(context, signer, parameters)
+            }
+            CeremonyResult::ArchiveChecked(parameters) => {
+                if let Some(parameters) = parameters {
+                    self.participation.handle_missing_archive(context, signer, parameters);
+                }
             }
             CeremonyResult::Session(ceremony, result) => {
                 if let Some(session) =

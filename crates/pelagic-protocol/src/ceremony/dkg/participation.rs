@@ -6,15 +6,18 @@ use std::time::Duration;
 
 use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_safety::Signer;
+use pelagic_types::committee::Committee;
 use pelagic_types::completion::{COMPLETION_PREFIX, CeremonyParameters};
 use pelagic_types::entry::OpenHeader;
 use pelagic_types::identifiers::{CeremonyId, PeerId};
 use pelagic_types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE};
 use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::object::{ObjectId, ObjectKind};
 use pelagic_types::sharing::Sharing;
 
 use super::jobs::CeremonyResult;
 use super::session::Session;
+use super::transcript::has_archive;
 use super::window::Timestamp;
 use crate::ceremony::reconfiguration::{ControlLog, RunningCeremony};
 use crate::context::Context;
@@ -33,6 +36,8 @@ enum Stage {
         session: Box<Session>,
         until: Duration,
         needs_archive: bool,
+        /// Whether an earlier process took part, so that this session only downloads the archive.
+        is_resumed: bool,
     },
 }
 
@@ -40,6 +45,8 @@ enum Stage {
 pub(super) struct Participation {
     retain_transcripts: bool,
     stage: Stage,
+    /// Whether an earlier process may have stopped before it stored the archive that `retain_transcripts` requires.
+    may_lack_archive: bool,
     /// Whether the completions that the last session or process may have moved to the store are deleted.
     is_store_clean: bool,
     /// The last Open that was due, and since when.
@@ -50,7 +57,7 @@ pub(super) struct Participation {
 
 impl Participation {
     pub fn new(retain_transcripts: bool) -> Self {
-        Self { retain_transcripts, ..Self::default() }
+        Self { retain_transcripts, may_lack_archive: retain_transcripts, ..Self::default() }
     }
 
     pub fn set_due_open(&mut self, due_open: Option<(OpenHeader, Timestamp)>) {
@@ -66,6 +73,15 @@ impl Participation {
 
     pub fn get_running_session(&mut self) -> Option<&mut Session> {
         if let Stage::Running(session) = &mut self.stage { Some(session) } else { None }
+    }
+
+    /// Returns the session, unless it has seen nothing of its ceremony.
+    pub fn get_observed_session(&mut self) -> Option<&mut Session> {
+        if matches!(self.stage, Stage::Lingering { is_resumed: true, .. }) {
+            None
+        } else {
+            self.get_session()
+        }
     }
 
     pub fn handle_contribution(
@@ -137,6 +153,23 @@ impl Participation {
         }
     }
 
+    /// Lets a session of the ended ceremony with these `parameters` download its archive, while the peers' sessions linger.
+    pub fn handle_missing_archive(
+        &mut self,
+        context: &Context,
+        signer: &Signer,
+        parameters: Arc<CeremonyParameters>,
+    ) {
+        if let Stage::Idle = self.stage {
+            self.stage = Stage::Lingering {
+                session: Box::new(Session::new(context, parameters, signer.create_exemption(), true, None)),
+                until: context.now + context.config.ceremony_linger,
+                needs_archive: true,
+                is_resumed: true,
+            };
+        }
+    }
+
     pub fn advance_stage(&mut self, context: &mut Context, log: &ControlLog, objects: &mut Objects) {
         let running = log.get_running();
         let is_running = |ceremony| running.is_some_and(|running| running.open.header.ceremony == ceremony);
@@ -151,11 +184,14 @@ impl Participation {
                 needs_archive: session.has_archive(),
                 session,
                 until: context.now + context.config.ceremony_linger,
+                is_resumed: false,
             },
             (Stage::Lingering { until, .. }, None) if context.now >= until => Stage::Idle,
             (Stage::Preparing(_), None) => Stage::Idle,
             (stage, None) => stage,
         };
+        self.may_lack_archive =
+            self.may_lack_archive && !had_session && check_archive(context, log, objects).is_none();
         self.is_store_clean &= !had_session;
         // The job follows those of the last session, and precedes those of the next.
         if context.get_certifying_committee().get_size() >= context.config.min_divided_committee_size
@@ -218,4 +254,26 @@ fn prepare_session(
         )))
     });
     Some(running.open.header.ceremony)
+}
+
+/// Starts the job that looks for the archive of the newest sharing, once the inputs of its ceremony are loaded.
+fn check_archive(context: &mut Context, log: &ControlLog, objects: &mut Objects) -> Option<()> {
+    let epoch = log.get_current_epoch();
+    let sharing = objects.request_sharing(context, *epoch.get_live_sharings().last()?)?;
+    let (open, receivers) = (sharing.get_open()?.clone(), epoch.committee.clone());
+    let mut request_input = |id| objects.request_in_background(context, id);
+    let dealers = Committee::extract(&request_input(ObjectId::Committee(open.header.dealers))?)?;
+    let source = match open.header.get_source() {
+        Some(root) => Some(Sharing::extract(&request_input(ObjectId::Sharing(root))?)?.public.clone()),
+        None => None,
+    };
+    let genesis_hash = context.genesis.hash;
+    let has_taken_part = dealers.find_member(&context.own_keys).or(epoch.own_index).is_some();
+    context.spawn_job(JobQueue::Arithmetic, move |store| {
+        let is_missing = has_taken_part && !has_archive(store, open.header.ceremony)?;
+        let build_parameters =
+            || CeremonyParameters::new(genesis_hash, open, dealers, receivers, source).ok();
+        Ok(CeremonyResult::ArchiveChecked(is_missing.then(build_parameters).flatten().map(Arc::new)))
+    });
+    Some(())
 }

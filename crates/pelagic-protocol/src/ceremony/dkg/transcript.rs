@@ -24,6 +24,10 @@ pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyId) -> io::Resul
         .transpose()
 }
 
+pub(super) fn has_archive(store: &dyn Store, ceremony: CeremonyId) -> io::Result<bool> {
+    Ok(store.list_blobs(ARCHIVE_PREFIX)?.contains(&format!("{ARCHIVE_PREFIX}{ceremony}")))
+}
+
 /// Writes the [`Archive`] of `evidence`, with one encoded dealing in memory at a time, and deletes the oldest ones. A
 /// dealing of an aggregate or of a skipped part has [`Completion::EMPTY`], as does one whose stored completion is damaged.
 pub(super) fn write_archive(store: &dyn Store, ceremony: CeremonyId, evidence: &Evidence) -> io::Result<()> {

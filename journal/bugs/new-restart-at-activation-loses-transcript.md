@@ -1,0 +1,14 @@
+# A restart at the Activate lost the transcript
+
+**Found by** a model that tested upgrades on real processes, in 4 of 4 runs; 0.4.0 has it too.
+
+**Symptom.** A member with `retain_transcripts` is restarted as it logs the activation. `verify-transcript` then finds no dealings.
+
+**Cause.** The archive is written after the Activate, and only memory recorded that it was due.
+
+**Fix.** After a start, such a member looks for the newest sharing's archive, and downloads a missing one by the hashes in the transcript. The download has the members' usual rate and 15 s.
+
+**Not fixed.** The peers serve the dealings for 15 s and from memory, so a longer stop, or a restart of all in that second, still loses it. The members that keep an archive without that setting download none.
+Writing the archive before the Activate would cover those. By reading, it would put up to 50 MB of writes before the endorsements, and leave the archive of a rival draft, which `verify-transcript` would call a mismatch.
+
+**Test.** `member_that_restarts_before_it_stores_a_transcript_downloads_it`.
