@@ -28,9 +28,11 @@ A damaged trailer left the same bytes as two further commits whose copies are al
 **A mistake.** That snapshot first had the kind of any entry. If a torn write kept the file's old first block, a start appended the snapshot to that block's outdated records.
 Seeds 13 and 20 of the crash tests found it, whereas CI runs three. It has its own kind now (`large_snapshot_without_its_first_block_is_not_appended_to_an_old_entry`).
 
+400 seeds then showed 3 of 82,190 starts that dropped the unconfirmed commit although its trailer was valid, because a start applied at most two trailers. It now applies all (`follows_trailers_through_three_commits`).
+
 **Cost.** A third block per write in a process's first pass over a file, and for a commit or a former frame of over 4 KiB: 18 of 20 small commits in the first pass, and none in the second. No further write or sync. Latency was not measured.
 
-The command above then refused 132 of 8,298 starts after one block and a crash, and 2,685 of 21,471 after any two. Terminators add blocks to damage, so the totals differ.
+With 450 seeds, the command above then refused 1,152 of 92,537 starts after one block and a crash (1.2%, from 4.7%), and 27,590 of 235,110 after any two (12%, from 22%). Terminators add blocks to damage, so the totals differ.
 
 **Still open:** the torn write was a replacement, and the damaged block holds the only other copy. Those records are gone, and only a third copy would help.
 

@@ -99,7 +99,8 @@ pub(super) fn recover_records(contents: &[Vec<u8>; 2]) -> Result<Option<Recovery
         return Err(Location { file_index: older_index, offset: 0 });
     }
     let mut records = std::mem::take(&mut scans[newer_index].records);
-    for index in [older_index, newer_index] {
+    loop {
+        let index = 1 - get_file_index(sequence);
         let Some(trailer) = scans[index].find_trailer(&contents[index], sequence + 1) else { break };
         if trailer.kind == FrameKind::ReplacementTrailer {
             records.clear();

@@ -115,6 +115,22 @@ fn large_snapshot_without_its_first_block_is_not_appended_to_an_old_entry() {
     assert!(read_records(&directory).unwrap() == [[7; 9000]]);
 }
 
+/// The last commit is a replacement with a damaged entry, and a torn write has cut the other file's entries short.
+#[test]
+fn follows_trailers_through_three_commits() {
+    let (directory, journal) = create_journal(&[
+        (b"first", true),
+        (b"second", false),
+        (b"third", false),
+        (b"fourth", false),
+        (b"last", true),
+    ]);
+    let [(path, _), (other_path, _)] = [0, 1].map(|age| locate_entries(&journal, age));
+    patch_file(&path, &[0; BLOCK_SIZE], 0);
+    patch_file(&other_path, &[0; BLOCK_SIZE], BLOCK_SIZE);
+    assert_eq!(read_records(&directory).unwrap(), [b"last"]);
+}
+
 #[test]
 fn restores_any_corrupt_byte_of_one_file_and_reports_one_in_both() {
     // The last commit is an append, a replacement, or the one that starts the other file over.
