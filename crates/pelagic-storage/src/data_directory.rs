@@ -85,13 +85,13 @@ impl DataDirectory {
         let precedes_floors =
             Format::read_from(&self.disk, &self.path)?.is_some_and(|format| format.precedes_floors());
         let has_log = !self.blobs.list_with_overflow(LogFile::PREFIX)?.is_empty();
-        self.write_format(owner)?;
         // M4: no sharing of those releases is encrypted to an authentication key. A share implies its own floor. Without a
         // log, such a release may have created the directory after the chain's upgrade, when no peer answers it.
         if precedes_floors && has_log && secrets.list_blobs("share-")?.is_empty() {
             self.secrets.write_floor(Default::default())?;
         }
-        Ok(())
+        // This comes last, so that the next start repeats an interrupted conversion.
+        self.write_format(owner)
     }
 
     /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.

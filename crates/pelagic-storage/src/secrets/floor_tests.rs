@@ -122,7 +122,16 @@ fn conversion_gives_a_floor_only_to_a_directory_with_a_log_and_no_share_from_bef
             let file = LogFile { committee: Hash::ZERO, sharing: Hash::ZERO, decisions: Vec::new() };
             file.write_to(&directory, ControlLogId::from_epoch(0)).unwrap();
         }
-        directory.convert_format(create_owner(), &root.path().join("identity.json")).unwrap();
+        let identity_path = root.path().join("identity.json");
+        // The first conversion ends at the floor's write, since a directory has the name of its temporary file.
+        let temporary_path =
+            root.path().join(format!("secrets/{}.tmp", SecretName::Floor(Default::default())));
+        fs::create_dir(&temporary_path).unwrap();
+        assert_eq!(directory.convert_format(create_owner(), &identity_path).is_err(), expected_count == 1);
+        fs::remove_dir(temporary_path).unwrap();
+        if directory.has_outdated_format().unwrap() {
+            directory.convert_format(create_owner(), &identity_path).unwrap();
+        }
         let floor_count = secrets.files.list_blobs("floor-").unwrap().len();
         assert_eq!(floor_count, expected_count, "version {version}, {share_name:?}, has_log {has_log}");
     }
