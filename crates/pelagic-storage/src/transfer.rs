@@ -15,8 +15,8 @@ use zeroize::Zeroizing;
 use crate::data_files::list_data_files;
 use crate::erasure_record::ErasureRecord;
 use crate::files::{
-    BLOCK_SIZE, Disk, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, encode_json, read_json_file,
-    update_origin,
+    BLOCK_SIZE, Disk, DiskFile, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, encode_json,
+    read_json_file, update_origin,
 };
 use crate::format::Format;
 use crate::secrets::replace_secret_file;
@@ -40,13 +40,16 @@ struct TransferRecord {
 }
 
 impl TransferRecord {
-    /// Hashes the other fields, and the other files of `directory` as its disk has them.
-    fn compute_digest(&self, directory: &Path) -> Result<Hash, FileError> {
+    /// Hashes the other fields, and the result of `hash_file` for the path and the name of each other file of `directory`.
+    fn compute_digest(
+        &self,
+        directory: &Path,
+        mut hash_file: impl FnMut(&Path, &Path) -> Result<[u8; 32], FileError>,
+    ) -> Result<Hash, FileError> {
         let mut hasher = Sha256::new().chain(encode_json(&(self.transfer_id, &self.erased_secrets)));
-        let mut buffer = Zeroizing::new(vec![0; READ_SIZE]);
         for path in list_sent_files(directory)? {
             let name = path.strip_prefix(directory).expect("each file is below directory");
-            let digest = compute_file_digest(&path, &mut buffer)?;
+            let digest = hash_file(&path, name)?;
             hasher = hasher.chain(name.as_os_str().as_encoded_bytes()).chain([0]).chain(digest);
         }
         Ok(Bytes(hasher.finalize()))
@@ -61,24 +64,77 @@ fn list_sent_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     Ok(paths)
 }
 
+/// Returns whether a validator fetches the corrupt parts of the file `name` from its peers, or does without them.
+fn is_replaceable(name: &Path) -> bool {
+    name.starts_with("blobs") || name.starts_with(HISTORY_DIRECTORY)
+}
+
 /// Hashes the size of a file and its blocks that are not all zeros, since two file systems may differ in its holes.
-fn compute_file_digest(path: &Path, buffer: &mut [u8]) -> Result<[u8; 32], FileError> {
+/// `read_at` gets them from the disk, and so does the next read.
+fn compute_file_digest(
+    path: &Path,
+    read_at: impl Fn(&DiskFile, &mut [u8], u64) -> Result<(), FileError>,
+) -> Result<[u8; 32], FileError> {
     let file = Disk::REAL.open_for_reading(path)?;
     file.evict_cached_blocks(0..0);
     let (size, mut end) = (file.read_size()?, 0);
+    let mut buffer = Zeroizing::new(vec![0; size.min(READ_SIZE as u64) as usize]);
     let mut hasher = Sha256::new().chain(size.to_be_bytes());
     while let Some(offset) = file.find_data(end)?.filter(|offset| *offset < size) {
         let start = offset - offset % BLOCK_SIZE as u64;
         end = size.min(start + buffer.len() as u64);
         let content = &mut buffer[..(end - start) as usize];
-        file.read_exact_at(content, start)?;
+        read_at(&file, content, start)?;
         for (block, offset) in content.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
             if block.iter().fold(0, |union, byte| union | byte) != 0 {
                 hasher = hasher.chain(offset.to_be_bytes()).chain(block);
             }
         }
     }
+    file.evict_cached_blocks(0..0);
     Ok(hasher.finalize())
+}
+
+/// Reads `file` from `offset` without an end, with zeros for its unreadable blocks.
+struct DamagedFileReader {
+    file: DiskFile,
+    offset: u64,
+}
+
+impl Read for DamagedFileReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_readable_blocks(buffer, self.offset).map_err(io::Error::other)?;
+        self.offset += buffer.len() as u64;
+        Ok(buffer.len())
+    }
+}
+
+/// Appends the file at `path` as `name`, and returns its digest. If it [`is_replaceable`], its unreadable blocks become
+/// zeros, which the validator finds by their checksums.
+fn send_file(builder: &mut Builder<impl Write>, path: &Path, name: &Path) -> Result<[u8; 32], FileError> {
+    match compute_file_digest(path, DiskFile::read_exact_at) {
+        Ok(digest) => builder.append_path_with_name(path, name).add_context("send", path).map(|()| digest),
+        Err(error) if error.is_unreadable() && is_replaceable(name) => {
+            tracing::warn!(%error, "sending zeros for the unreadable blocks; the validator repairs this file on the new host");
+            let (metadata, mut header) = (path.metadata().add_context("read", path)?, Header::new_gnu());
+            header.set_metadata(&metadata);
+            let reader = DamagedFileReader { file: Disk::REAL.open_for_reading(path)?, offset: 0 };
+            builder.append_data(&mut header, name, reader.take(metadata.len())).add_context("send", path)?;
+            compute_file_digest(path, |file, buffer, offset| {
+                file.read_readable_blocks(buffer, offset).map(drop)
+            })
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Reads each file of `directory` that [`write_archive`] cannot send in part. A validator may be using it.
+pub fn verify_readability(directory: &Path) -> Result<(), FileError> {
+    let mut paths = list_sent_files(directory)?;
+    paths.retain(|path| !path.strip_prefix(directory).is_ok_and(is_replaceable));
+    // The validator may delete or shorten a file meanwhile.
+    let mut errors = paths.iter().filter_map(|path| compute_file_digest(path, DiskFile::read_exact_at).err());
+    errors.find(FileError::is_unreadable).map_or(Ok(()), Err)
 }
 
 /// Returns the validator to which `directory` belongs. Fails if a release that knows no fence can open it.
@@ -135,13 +191,10 @@ pub fn write_archive(
 ) -> Result<(), StorageError> {
     let mut erasures = ErasureRecord::read_from(&Disk::REAL, read_owner(directory)?, locations)?;
     let mut builder = Builder::new(output);
-    for path in list_sent_files(directory)? {
-        let name = path.strip_prefix(directory).expect("each file is below directory");
-        builder.append_path_with_name(&path, name).add_context("send", &path)?;
-    }
     let record = TransferRecord { transfer_id, erased_secrets: erasures.list_entries(), digest: None };
+    let digest = record.compute_digest(directory, |path, name| send_file(&mut builder, path, name))?;
     erasures.remove_floor()?;
-    let content = encode_json(&TransferRecord { digest: Some(record.compute_digest(directory)?), ..record });
+    let content = encode_json(&TransferRecord { digest: Some(digest), ..record });
     let mut header = Header::new_gnu();
     header.set_size(content.len() as u64);
     header.set_mode(0o644);
@@ -158,7 +211,8 @@ pub fn read_archive(
 ) -> Result<(), StorageError> {
     unpack_files(input, directory)?;
     let record: TransferRecord = read_json_file(&directory.join(TRANSFER_FILE))?;
-    if record.digest.is_some() && record.digest != Some(record.compute_digest(directory)?) {
+    let hash_file = |path: &Path, _: &Path| compute_file_digest(path, DiskFile::read_exact_at);
+    if record.digest.is_some() && record.digest != Some(record.compute_digest(directory, hash_file)?) {
         let reason =
             "the copy differs from the old host's files; check the channel, and both hosts' memory and disks";
         return Err(FileError::invalid(directory, reason).into());

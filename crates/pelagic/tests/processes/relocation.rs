@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
+use pelagic_node::data_files::list_data_files;
 use pelagic_node::{NodeConfig, list_record_locations, transfer};
 use pelagic_protocol::SecretStore;
 use pelagic_storage::{DataDirectory, UpgradeRecord, Wrapping};
@@ -411,6 +413,53 @@ fn move_ignores_a_leftover_probe_and_leaves_a_format_that_stops_earlier_releases
     assert!(transfer::read_owner(&network.nodes[0].data_directory).is_ok());
     let output = run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "false");
     assert!(String::from_utf8_lossy(&output.stderr).contains("has contacted no host"), "{output:?}");
+}
+
+#[test]
+fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_other_ones() {
+    let mut network = Network::start(4);
+    network.finalize_height(3);
+    let (new_node, directory) = (prepare_new_host(&network), network.nodes[0].data_directory.clone());
+    network.kill_nodes([0]);
+    let [library, _] = compile_fault(&network.workspace, "BAD_SECTOR");
+    let run_on_bad_disk = |network: &Network| {
+        let mut command = network.workspace.build_command(&format!("migrate --config {OLD_CONFIG} --"));
+        command.args([
+            "env",
+            "--unset=LD_PRELOAD",
+            CURRENT_BINARY,
+            "migrate",
+            "--receive",
+            "--config",
+            NEW_CONFIG,
+        ]);
+        command.env("LD_PRELOAD", &library).output().unwrap()
+    };
+    fs::write(directory.join("rosters/9"), "BAD-SECTOR").unwrap();
+    assert_failure(&run_on_bad_disk(&network), "rosters/9");
+    assert!(!directory.join("fence.json").exists());
+    fs::remove_file(directory.join("rosters/9")).unwrap();
+
+    let mut paths = list_data_files(&directory).unwrap();
+    paths.retain(|path| {
+        ["/sharing-", "/certificates-v1-"].iter().any(|part| path.to_string_lossy().contains(part))
+    });
+    assert!(paths.len() >= 2, "{paths:?}");
+    for path in &paths {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"BAD-SECTOR", 0).unwrap();
+    }
+    let output = run_on_bad_disk(&network);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(
+        String::from_utf8_lossy(&output.stderr).matches("unreadable").count(),
+        paths.len(),
+        "{output:?}"
+    );
+    network.processes[0] = Some(new_node.restart());
+    network.wait_for_shares(0..1);
+    // From here the quorum needs validator 0, whose receipts need the repaired history.
+    network.kill_nodes([3]);
+    network.finalize_height(5);
 }
 
 /// `pelagic-storage` tests that a power loss leaves no block of a secret that is written through such a temporary file.
