@@ -21,3 +21,6 @@ Staying reversible until the first signature would only move the window by one m
 the switch on, and this stall has `f + 1`.
 
 **Test.** `quorum_certifies_if_one_of_exactly_a_quorum_of_prepared_members_stops_at_the_switch`, which is expected to fail.
+
+**Reviewed for 0.5.** Changing the rule for later upgrades does not help. A delay that awaits a further prepared member must end, or `f` members could veto, and the test's
+fourth member is never prepared. Where more than `q` are prepared, all follow already. The review found [another fault](new-early-start-waives-switch-conditions.md).

@@ -13,7 +13,7 @@ A node with a pending upgrade switches in one of three cases. `UpgradeSchedule::
 2. **`f + 1` members of a certified committee have upgraded.** Each proves in its handshake, by a Merkle path, that its transport
    key is under the `committee_root` of a final certificate. That certificate is at or above both H and the node's final height.
 3. **H is final, and `q` members of its certifying committee have upgraded or confirm H** in a handshake that the node starts after
-   that. While no member has upgraded, `q` of them must hold a share, and each later committee that is sealed or receives a
+   that. Until a member has upgraded and a certificate at or above H is announced, `q` of them must hold a share, and each later committee that is sealed or receives a
    running handoff needs `q` such members too.
 
 ## Argument

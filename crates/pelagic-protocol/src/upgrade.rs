@@ -93,8 +93,9 @@ impl UpgradeSchedule {
             return Ok(knows_committee && Self::has_correct_upgraded_member(thresholds, &claims));
         }
         self.check_switch(thresholds, &claims, is_announced)?;
-        // A member that has switched cannot return, so further conditions could only isolate it.
-        if claims.contains(&UpgradeClaim::Upgraded) {
+        // A member that has switched cannot return, so further conditions could only isolate it. One that was started
+        // with the next binary too early has no certificate of `height`.
+        if is_announced && claims.contains(&UpgradeClaim::Upgraded) {
             return Ok(true);
         }
         let count_prepared = |peers: &[PeerId]| self.count_prepared(&observations.list_claims(peers));

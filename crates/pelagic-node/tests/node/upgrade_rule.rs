@@ -46,8 +46,18 @@ fn only_the_first_switch_needs_prepared_share_holders_and_successors() {
     observations.share_holders.remove(0);
     let expected = OverdueUpgrade::UnpreparedShareHolders { height: 5, prepared_count: 2, quorum: 3 };
     assert_eq!(SCHEDULE.decide_switch(&observations), Err(expected));
-    observations.claims.insert(committee.get_peer(1), Upgraded);
-    assert_eq!(SCHEDULE.decide_switch(&observations), Ok(true));
+    // A member that was started with the next binary before the height was final has only a lower certificate.
+    for (height, expected) in [(SCHEDULE.height - 1, Err(expected)), (SCHEDULE.height, Ok(true))] {
+        let (mut chain, mut evidence) = (TestChain::new(1, 4), UpgradeEvidence::default());
+        chain.committee_root = compute_committee_root(committee.get_members()).0;
+        evidence.add_certificate(&chain.sign_height(height).encode(), &chain.anchor);
+        let observations = UpgradeObservations {
+            share_holders: observations.share_holders.clone(),
+            next_committees: observations.next_committees.clone(),
+            ..create_observations(&committee, &[Scheduled(5), Upgraded, Scheduled(5)], &evidence)
+        };
+        assert_eq!(SCHEDULE.decide_switch(&observations), expected, "announced height {height}");
+    }
 }
 
 #[test]
