@@ -27,8 +27,19 @@ Signing despite the holes would weaken S6.
 
 **Cost.** A repair adds up to 512 certificates in flight, or 64 on a congested link. The scrub passes damaged regions four times slower.
 
-**Still open.** The delay grows with the damage: one round trip per 32 distant holes, or per 512 heights. After a restart or a
+**Still open.** The delay grows with the damage: one round trip per 32 to 256 distant holes, or per 512 heights. After a restart or a
 reopening, known holes lie above the final height, and are [fetched the same way](new-restart-fetches-holes-serially.md).
 
 **Tests.** `holes_of_the_newest_epoch_are_repaired_in_four_round_trips_at_the_minimum_rate` and
 `scrub_pauses_for_the_repair_of_a_corrupt_record`. `thousand_distant_holes_are_repaired_in_four_round_trips` is expected to fail.
+
+## More sources in a larger committee
+
+The limit of 32 pages fits the two sources of a committee of four, but applied at 400 too. Each page goes to a random running peer, so the limit is now half of the queues
+of a quorum's other members, up to 256. In the unit test at 49 members, four round trips repair 1,000 distant holes instead of 128. It was not timed on processes.
+
+**Cost.** A round trip can bring 256 responses, each verified on the protocol thread. The heights in flight are still at most 512. Nothing changes up to 8 members.
+
+**No bound holds for any damage.** S6 needs the whole epoch, which is 13 MB at 400 members, and 216,000 heights or 66 MB at 100 ms rounds: over 5 s on the required link.
+
+**Test.** `committee_of_49_repairs_a_thousand_distant_holes_in_four_round_trips`.
