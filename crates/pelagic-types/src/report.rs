@@ -265,7 +265,7 @@ pub enum UnreadyReason {
     MissingBundles,
     /// A live log, entry, committee or sharing is missing or corrupt, or unverified since the start.
     DamagedBlobs,
-    /// It is a joiner that no seal lists yet, and has no other reason.
+    /// The newest seal does not list it, and it has no other reason. It may be a joiner or a former member.
     AwaitedHandoff,
     /// It has stored the next roster and not read it again, so it endorses no Open of that handoff.
     UnreadRoster,

@@ -47,7 +47,9 @@ impl Observations {
             ),
             UnreadyReason::AwaitedHandoff => (
                 JOINING,
-                "this joiner has no share yet; keep it running until a handoff has given it one".into(),
+                "this node is no member of the newest committee, and has no share; a joiner must keep running until a \
+                 handoff has given it one, and a leaver awaits none"
+                    .into(),
             ),
             UnreadyReason::UnreadRoster => (
                 RESTORING,
