@@ -9,6 +9,8 @@
 - **Fix.** A stopping validator sends all peers an inventory that no margin counts. It does not withdraw `is_ready`, which R7 would take for a lost share.
 - **Remainder.** A process that is killed says nothing, and an idle session has no kernel state that could. It is found by the probes, like a silent host, and so is a lost datagram.
   The runbook's table now has a row for that. Peers with an open stream could report the exit, but 32 of them would each tell all others.
+  No rule removes the delay: until a probe has timed out, a node receives the same from a dead peer as from a running one whose answer is on its way.
+  It must count both or neither, and neither makes the margin `-q` between any two answers.
 - **Test.** `margin_drops_a_stopping_member_after_one_message`.
 
 ## A recovering joiner
@@ -25,6 +27,7 @@
 - **Cause.** A member cannot tell a pause from a stopped chain node, and claimed to lack blocks in both. But its peers can: in a pause, nobody gets blocks.
 - **Fix.** The inventory has a third state, `Paused`: the last final block came in time, and the next is overdue. Those members count if no member is `Timely`.
   If stopped chain nodes stall finality, the other members hold the next block and stay `Timely`, so the margin is still negative.
+  [A later fix](new-margin-in-a-pause-and-before-a-handoff.md) replaced that condition.
 - **Rejected.** Deciding by the own chain node: a member whose chain node is among the stopped ones would report a full margin in a stall.
 - **Cost.** The margin dips while the members change state, at the start and the end of a pause. `/readyz` is still 503 in a pause.
 - **Tests.** `margin_survives_a_pause_of_the_whole_chain`, and `margin_is_negative_if_stopped_chain_nodes_stall_finality` for the other side.

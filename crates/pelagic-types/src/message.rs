@@ -357,6 +357,8 @@ pub enum FeedState {
     Faulty,
     /// The validator is stopping, and accepts no further block.
     Closed,
+    /// In time, but the next block awaits finality while a member claims [`Self::Paused`]. So the chain has not paused.
+    Stalled,
 }
 
 /// Public data that any holder serves. Each variant describes the payload of its response.

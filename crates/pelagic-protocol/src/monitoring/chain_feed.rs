@@ -14,6 +14,8 @@ use pelagic_types::report::FeedFault;
 
 /// Bounds the memory while a long backlog becomes final within `max_vote_delay`. It covers 5 s of 5 ms rounds.
 const MAX_AWAITED_HEIGHT_COUNT: usize = 1024;
+/// P6's limit. A block that has awaited finality for this long shows a stall.
+const STALL_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct ChainFeed {
     timing: FeedTiming,
@@ -22,6 +24,10 @@ pub(crate) struct ChainFeed {
     /// When `last_height` changed, or the start.
     changed_at: Duration,
     highest_final_height: Option<u64>,
+    /// When `highest_final_height` changed, or the start.
+    finalized_at: Duration,
+    /// When the first new candidate since then was submitted.
+    first_candidate_at: Option<Duration>,
     /// The final heights whose block can still be timely, ascending, each with its deadline.
     awaited: VecDeque<(u64, Duration)>,
     /// The highest final height whose hash was submitted, and whether the submission also had its round and parent.
@@ -38,6 +44,8 @@ impl ChainFeed {
             last_height: None,
             changed_at: now,
             highest_final_height: None,
+            finalized_at: now,
+            first_candidate_at: None,
             awaited: VecDeque::new(),
             final_submission: None,
             has_timely_block: false,
@@ -60,6 +68,9 @@ impl ChainFeed {
         if is_new && self.last_height.replace(block.height) != Some(block.height) {
             self.changed_at = now;
         }
+        if is_new_candidate {
+            self.first_candidate_at.get_or_insert(now);
+        }
         is_timely
     }
 
@@ -67,7 +78,8 @@ impl ChainFeed {
     /// and has one of `blocks`.
     pub fn record_final(&mut self, now: Duration, body: &CertificateBody, blocks: &[Block]) -> bool {
         if self.highest_final_height < Some(body.height) {
-            self.highest_final_height = Some(body.height);
+            (self.highest_final_height, self.finalized_at, self.first_candidate_at) =
+                (Some(body.height), now, None);
             self.missed_interval = Some((self.missed_interval.map_or(now, |(start, _)| start), now));
             while self.awaited.len() >= MAX_AWAITED_HEIGHT_COUNT
                 || self.awaited.front().is_some_and(|(_, deadline)| *deadline < now)
@@ -103,12 +115,17 @@ impl ChainFeed {
         now: Duration,
         missing_height: Option<u64>,
         has_final_height: bool,
+        has_paused_member: impl FnOnce() -> bool,
     ) -> FeedState {
+        let is_stalled = missing_height.is_none()
+            && now >= self.first_candidate_at.unwrap_or(self.finalized_at) + STALL_DURATION;
         let has_last_block =
             self.last_height.is_some() && self.has_timely_block && self.missed_interval.is_none();
         match self.find_fault(now, missing_height, has_final_height) {
             // Before the first final height, the margin says whether the chain can start.
             _ if !has_final_height => FeedState::Timely,
+            // Each change goes to all peers, so a stall alone, as under overload, must cause none.
+            None if is_stalled && has_paused_member() => FeedState::Stalled,
             None => FeedState::Timely,
             Some(FeedFault::Idle { .. }) if has_last_block => FeedState::Paused,
             Some(_) => FeedState::Faulty,

@@ -120,7 +120,7 @@ impl Validator {
             state: self.find_state(),
             disk_stall: self.disk_watchdog.find_stall(self.context.now),
             has_intact_blobs: self.catch_up.scrubber.is_intact(),
-            feed: self.observer.compute_feed_state(&self.context, &self.replica),
+            feed: self.observer.compute_feed_state(&self.context, &self.replica, &self.peers),
         })
     }
 

@@ -31,17 +31,16 @@ pub(super) fn compute_holder_surplus(context: &Context, replica: &Replica, peers
 pub(super) fn list_margins(context: &Context, replica: &Replica, peers: &Peers) -> Vec<Margin> {
     let mut margins = Vec::from_iter(iterate_signing_epochs(replica).map(|epoch| {
         let root = epoch.get_newest_sharing();
-        let count_members = |feed| {
+        let count_members = |feeds: &[FeedState]| {
             compute_margin(context, replica, peers, &epoch.committee, |inventory| {
-                inventory.is_ready && inventory.feed == feed && inventory.sharings.contains(&root)
+                inventory.is_ready && feeds.contains(&inventory.feed) && inventory.sharings.contains(&root)
             })
         };
-        // If no member gets blocks, the chain has paused, and says nothing against those that had its last one.
-        let margin = count_members(FeedState::Timely);
-        if margin.value > -(epoch.committee.get_quorum() as i32) {
-            margin
+        // Unless a member awaits the finality of a further block, a pause says nothing against those that had the last one.
+        if count_members(&[FeedState::Stalled]).value > -(epoch.committee.get_quorum() as i32) {
+            count_members(&[FeedState::Timely, FeedState::Stalled])
         } else {
-            count_members(FeedState::Paused)
+            count_members(&[FeedState::Timely, FeedState::Paused])
         }
     }));
     let (log, next_height) = (replica.get_log(), replica.get_ledger().get_final_height() + 1);

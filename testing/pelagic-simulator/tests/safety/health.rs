@@ -94,7 +94,6 @@ fn margin_of_the_receivers_drops_a_stopping_member() {
 
 /// The members report the pause at different times, as they do with different values of `max_block_interval_ms`.
 #[test]
-#[should_panic(expected = "the margin fell at the start of the pause")]
 fn margin_is_constant_while_the_chain_pauses_and_resumes() {
     let mut simulation = create_simulation();
     simulation.nodes[6].block_delay = Some(Duration::from_millis(500));
@@ -127,6 +126,19 @@ fn margin_is_negative_if_stopped_chain_nodes_stall_finality() {
     (4..7).for_each(|index| simulation.nodes[index].block_delay = None);
     simulation.advance_time(Duration::from_secs(10));
     assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(-1); 2]);
+}
+
+#[test]
+fn margin_is_negative_if_too_few_chain_nodes_resume_after_a_pause() {
+    for resumed_count in [1, 4] {
+        let mut simulation = create_simulation();
+        stop_chain_at(&mut simulation, 24);
+        simulation.advance_time(Duration::from_secs(10));
+        (resumed_count..7).for_each(|index| simulation.nodes[index].block_delay = None);
+        simulation.parameters.max_backlog = 1;
+        simulation.advance_time(Duration::from_secs(4));
+        assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(resumed_count as i32 - 5); 2]);
+    }
 }
 
 #[test]
