@@ -17,6 +17,7 @@ Each was written before its cluster started.
 10. **Why do `absent-members` and `false-accusers` miss their lead, do the three other large scenarios pass, and does any mass fault inside a handoff or a drain leave 400 members behind for good?** Four deployments.
 11. **Is the main job's p99 really worse than that of 0.4.0, and do slower downloads or a slower allocator decay lower it?** Four deployments, each with the four variants in another order.
 12. **Do log entries with one source per member, and the earlier end of a saturation, keep the fault scenarios passing at 400?** Three deployments.
+13. **How long do 133 repairs take at 400 members, in a handoff and after its seal, and do they delay heights?** Two deployments.
 
 ## Method
 
