@@ -9,5 +9,6 @@ mod fixture;
 mod formats;
 mod lifecycle;
 mod registrations;
+mod repair_masks;
 mod repairs;
 mod vectors;
