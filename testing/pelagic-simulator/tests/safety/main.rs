@@ -22,6 +22,7 @@ mod open_ceremony;
 mod partition;
 mod recovery;
 mod refreshes;
+mod repair_floods;
 mod resizing;
 mod restoration;
 mod retirement;

@@ -137,7 +137,7 @@ impl Ceremonies {
                 }
             }
             CeremonyMessage::RepairQuery { request, query } => {
-                self.repair_server.handle_query(log, sender, *request, query)?;
+                self.repair_server.handle_query(context.now, log, sender, *request, query)?;
             }
             CeremonyMessage::RepairAnswer { request_id, answer } => {
                 self.repairs.handle_answer(context, sender, request_id, answer);

@@ -2,9 +2,11 @@
 //!
 //! An answer costs `q` multiplications of points. The members take turns, and one job runs per control pass at most.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use pelagic_dkg::{RepairQuery, RepairRequest};
+use pelagic_rate_limit::{Rate, RateLimiter};
 use pelagic_safety::Signer;
 use pelagic_types::bytes::Bytes;
 use pelagic_types::identifiers::PeerId;
@@ -16,21 +18,34 @@ use crate::ceremony::reconfiguration::ControlLog;
 use crate::context::Context;
 use crate::job::JobQueue;
 use crate::sync::Objects;
+use crate::timer::Timer;
 
 /// The queries of one job, which may have waited for a second behind those of a handoff. Each takes 5 ms with 400 members.
 const MAX_BATCH_SIZE: usize = 16;
+/// The answers to one member. Each has up to `48 q` bytes, which B6 does not pace.
+const ANSWER_RATE: Rate = Rate { cost_per_second: 1, burst: Duration::from_secs(8) };
 
 #[derive(Default)]
 pub(super) struct RepairServer {
     /// The newest query of each member for each live sharing, in the order of their first arrival.
-    queue: VecDeque<(PeerId, RepairRequest, RepairQuery)>,
+    queue: Vec<QueuedQuery>,
+    limiters: BTreeMap<PeerId, RateLimiter<Duration>>,
     is_answering: bool,
+}
+
+struct QueuedQuery {
+    peer: PeerId,
+    request: RepairRequest,
+    query: RepairQuery,
+    /// When [`ANSWER_RATE`] allows the answer.
+    due_at: Duration,
 }
 
 impl RepairServer {
     /// Queues `query` if `request` names a live sharing, and `sender` as its receiver.
     pub fn handle_query(
         &mut self,
+        now: Duration,
         log: &ControlLog,
         sender: PeerId,
         request: RepairRequest,
@@ -46,14 +61,20 @@ impl RepairServer {
         if epoch.committee.find_index(&sender) != Some(request.receiver) {
             return Err(Misbehavior::InvalidRepairQuery);
         }
-        match self.queue.iter_mut().find(|(peer, queued, _)| *peer == sender && queued.root == request.root) {
-            Some(entry) => *entry = (sender, request, query),
-            None => self.queue.push_back((sender, request, query)),
+        let is_replaced =
+            |queued: &&mut QueuedQuery| queued.peer == sender && queued.request.root == request.root;
+        if let Some(queued) = self.queue.iter_mut().find(is_replaced) {
+            (queued.request, queued.query) = (request, query);
+        } else {
+            let limiter = self.limiters.entry(sender).or_default();
+            let due_at = now + limiter.compute_delay(now, ANSWER_RATE);
+            limiter.charge_cost(now, ANSWER_RATE, 1);
+            self.queue.push(QueuedQuery { peer: sender, request, query, due_at });
         }
         Ok(())
     }
 
-    /// Starts the job for the first queries that S20 allows, and drops the others before them. Their senders repeat those.
+    /// Starts the job for the first due queries that S20 allows, and drops the others before them. Their senders repeat those.
     pub fn advance_queue(
         &mut self,
         context: &mut Context,
@@ -64,7 +85,13 @@ impl RepairServer {
         if self.is_answering {
             return;
         }
-        let allowed = std::iter::from_fn(|| self.queue.pop_front()).filter_map(|(peer, request, query)| {
+        let now = context.now;
+        self.limiters.retain(|_, limiter| !limiter.is_idle(now));
+        if let Some(due_at) = self.queue.iter().map(|queued| queued.due_at).filter(|time| *time > now).min() {
+            context.set_timer(Timer::Control, due_at);
+        }
+        let due = self.queue.extract_if(.., |queued| queued.due_at <= now);
+        let allowed = due.filter_map(|QueuedQuery { peer, request, query, .. }| {
             let root = Some(Bytes(request.root)).filter(|root| signer.get_keys().has_share(root))?;
             let (sharing, request_id) =
                 (objects.request_sharing(context, root)?, Bytes(request.compute_id()));
