@@ -100,7 +100,11 @@ impl History {
 
     /// Writes each certificate whose height is missing, in any order, without an `fsync`.
     pub fn insert(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
-        self.get_writer()?.insert_certificates(certificates, |height| self.is_settled(height))
+        self.get_writer()?.insert_certificates(
+            certificates,
+            |height| self.is_settled(height),
+            |height| self.is_sealed(height),
+        )
     }
 
     /// Inserts the result of [`Self::select_unchanged`].

@@ -25,7 +25,8 @@
 //! - H5: a block of the record file is written only while each synced record in it has a second durable copy.
 //! - H6: no write changes an unreadable record, unless its certificate is known. The error may be transient.
 //! - H7: [`History::insert_unchanged`] gives a sealed or pruned height only the bytes that it has had.
-//! - H8: [`History::visit_unchanged_range`] returns no other bytes for a height of an ended epoch, whatever was inserted.
+//! - H8: [`History::visit_unchanged_range`] returns no other bytes for a height of an ended epoch, whatever was inserted,
+//!   unless the repair preceded the seal, and that lacks the earlier bytes.
 //!
 //! # Recovery
 //! The checkpoint lists ranges that were durable when it was written. [`History::open`] restores damaged records from

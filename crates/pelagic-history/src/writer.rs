@@ -15,7 +15,7 @@ use crate::HistoryError;
 use crate::contents::Contents;
 use crate::digests::DigestFile;
 use crate::growing_file::{Caller, Certificates, GrowingFile};
-use crate::originals::Originals;
+use crate::originals::{Original, Originals};
 
 pub(crate) struct Writer {
     contents: Arc<Contents>,
@@ -37,6 +37,7 @@ impl Writer {
         &self,
         certificates: &[FinalCertificate],
         is_settled: impl Fn(u64) -> bool,
+        is_sealed: impl Fn(u64) -> bool,
     ) -> Result<(), HistoryError> {
         let _write_guard = self.write_lock.lock();
         self.contents.check_sync_state()?;
@@ -62,7 +63,10 @@ impl Writer {
                     replaced.retain(|(height, _)| is_settled(*height));
                 }
                 let has_substitute = !replaced.is_empty();
-                self.originals.add_digests(&self.contents.directory, replaced)?;
+                let originals = replaced
+                    .into_iter()
+                    .map(|(height, digest)| (height, Original { digest, was_sealed: is_sealed(height) }));
+                self.originals.add_entries(&self.contents.directory, originals.collect())?;
                 self.fill_gap(&file, gap, &missing)?;
                 if has_substitute {
                     self.originals.request_search();

@@ -261,6 +261,30 @@ fn stored_variant_replaces_a_substitute_without_any_peer() {
     assert_eq!((count_unchanged(&history), history.read_certificate(50).unwrap()), (101, Some(own)));
 }
 
+/// Neither the seal nor a file of variants has the lost record. Only a height that was sealed must keep its bytes.
+#[test]
+fn substitute_of_an_unsealed_height_is_served_once_its_seal_lacks_the_original() {
+    for (was_sealed, expected_count) in [(false, 101), (true, 49)] {
+        let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+        let sealed = chain.sign_range(1..=100);
+        let (seal, records) =
+            (chain.seal_certificates(&sealed), [chain.sign_variant(50), sealed[49].clone()]);
+        drop(open_with_substitute(directory.path(), &chain, records, |history| {
+            if was_sealed {
+                seal.write_to(history).unwrap();
+            }
+        }));
+        let history = History::open(&directory, &chain.anchor).unwrap();
+        history.reread_missing_records().unwrap();
+        assert_eq!(count_unchanged(&history), 49);
+        adopt_seal(&history, &seal, &sealed);
+        history.reread_missing_records().unwrap();
+        assert_eq!(count_unchanged(&history), expected_count, "was_sealed {was_sealed}");
+        drop(history);
+        assert_eq!(count_unchanged(&History::open(&directory, &chain.anchor).unwrap()), expected_count);
+    }
+}
+
 #[test]
 fn repair_of_the_running_epoch_takes_any_variant() {
     let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(200), tempfile::tempdir().unwrap());

@@ -88,9 +88,7 @@ impl SegmentStore for History {
         // A copy of many segments thus leaves little for the next opening to scan.
         self.sync_for_checkpoint()?;
         self.segment_files.write_file(&self.contents.directory, file, contents)?;
-        if let SegmentFile::Variants { .. } = file {
-            self.get_writer()?.originals.request_search();
-        }
+        self.get_writer()?.originals.request_search();
         Ok(())
     }
 }
