@@ -12,5 +12,5 @@
 
 ## A vault that fails at the switch
 
-0.4.0 runs the new binary only at the reload, with `--check-host`, and at the switch, by `exec`. That check now calls the vault, so 0.4.0 schedules no upgrade while it fails (`host_check_fails_while_the_vault_does`).
+0.4.0 runs the new binary only at a reload or [start](new-late-vault-dropped-the-upgrade.md), with `--check-host`, and at the switch, by `exec`. That check now calls the vault, so 0.4.0 schedules no upgrade while it fails (`host_check_fails_while_the_vault_does`).
 If the vault loses its keys after the reload, and still fails at the switch, the only copy is in the memory that the `exec` discards. No code of this release runs in between, so no fix exists here.

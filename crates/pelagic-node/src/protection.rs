@@ -20,7 +20,7 @@ use self::key_command::KeyCommand;
 pub use self::memory::{disable_core_dumps, prevent_swapping};
 use self::permissions::restrict_access;
 use crate::files::{
-    Disk, FileError, IoContext, OpenOptions, TEMPORARY_SUFFIX, allow_missing, compare_origin,
+    DirectoryLock, Disk, FileError, IoContext, OpenOptions, TEMPORARY_SUFFIX, allow_missing, compare_origin,
     get_parent_directory, replace_file_with_mode, update_origin,
 };
 use crate::first_start::FirstStart;
@@ -106,7 +106,16 @@ pub fn check_host(config: &NodeConfig) -> Result<(), NodeError> {
 
 /// Checks that `wrapping_key_command` works. Version 0.4.0 does not wait for it at a switch, which loses the shares if the
 /// vault has lost their keys.
+///
+/// It passes unless a node has opened `data_directory`. A starting one needs the vault itself, and after a failed check it
+/// would run without its upgrade.
 pub fn check_vault(config: &NodeConfig) -> Result<(), NodeError> {
+    if config.wrapping_key_command.is_empty()
+        || allow_missing(DirectoryLock::try_acquire(&Disk::REAL, &config.data_directory))?
+            .is_none_or(|lock| lock.is_some())
+    {
+        return Ok(());
+    }
     KeyCommand::new(&config.wrapping_key_command).map(|command| command.list_ids()).transpose()?;
     Ok(())
 }

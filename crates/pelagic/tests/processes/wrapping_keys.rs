@@ -245,6 +245,15 @@ fn host_check_fails_while_the_vault_does() {
     network.workspace.expect_failure(command, 1, "wrapping_key_command");
 }
 
+/// A starting node runs the check once, and drops its upgrade after a failure, although the vault may return a moment later.
+#[test]
+fn host_check_of_a_starting_node_needs_no_vault() {
+    let (mut network, vault) = start_with_shared_vault();
+    network.kill_nodes([0]);
+    fs::remove_dir_all(&vault).unwrap();
+    network.workspace.expect_success("node --check-host --config validator-0/node.toml");
+}
+
 /// Like [`start_with_shared_vault`], with an upgrade at the next height.
 fn start_with_scheduled_upgrade() -> (Network, PathBuf) {
     let (mut network, vault) = start_with_shared_vault();
