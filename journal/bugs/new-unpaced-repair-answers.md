@@ -7,6 +7,6 @@
 **Cause.** The queries had no quota, and B6 paces only the responses to requests.
 
 **Fix.** Each member gets one answer per second, after a burst of eight. A further query waits instead of being dropped, since a timeout would rank a correct helper behind the dishonest ones.
-By calculation, 133 of 400 members together still draw 1.7 MB/s from a helper, and 70% of its thread for arithmetic, where jobs take turns.
+By calculation, full jobs draw 1.2 MB/s from a helper among 400, and half of its thread for arithmetic. That took 8 members while two sharings were live, and now takes 95.
 
 **Test.** `helper_answers_a_member_once_per_second_after_a_burst`.

@@ -15,11 +15,15 @@ use crate::support::{
 
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Wipes node `index`, and returns whether it has a share again within `timeout`.
+/// Wipes node `index`, and returns whether a refresh has given it a share again within `timeout`.
 fn replace_disk(simulation: &mut Simulation, index: usize, timeout: Duration) -> bool {
+    let refresh_count = simulation.get_counter("refreshes");
     simulation.wipe_disk(index);
     simulation.start_node(index);
-    simulation.run_until(timeout, |simulation| simulation.nodes[index].get_status().unwrap().has_share)
+    simulation.run_until(timeout, |simulation| {
+        simulation.nodes[index].get_status().unwrap().has_share
+            && simulation.get_counter("refreshes") > refresh_count
+    })
 }
 
 #[test]
@@ -92,12 +96,24 @@ fn assert_loss_is_repaired(simulation: &mut Simulation, index: usize, timeout: D
     println!("the loss of member {index} was repaired in {:?}", simulation.now - started_at);
 }
 
+/// Like [`assert_loss_is_repaired`], and requires a refresh in the same time, since K13 would hide a missing one.
+#[track_caller]
+fn assert_loss_is_refreshed(simulation: &mut Simulation, index: usize) {
+    let (refresh_count, deadline) = (simulation.get_counter("refreshes"), simulation.now + REPAIR_TIMEOUT);
+    assert_loss_is_repaired(simulation, index, REPAIR_TIMEOUT);
+    let has_refreshed = |simulation: &Simulation| simulation.get_counter("refreshes") > refresh_count;
+    assert!(
+        simulation.run_until(deadline.saturating_sub(simulation.now), has_refreshed),
+        "no refresh follows the loss of member {index}"
+    );
+}
+
 /// Wipes three members in turn, and then the first twice more.
 fn assert_successive_losses_are_repaired(absent_index: Option<usize>) {
     let mut simulation = start_production_chain(7);
     absent_index.into_iter().for_each(|index| simulation.crash_node(index));
     for index in [1, 2, 3, 1, 1] {
-        assert_loss_is_repaired(&mut simulation, index, REPAIR_TIMEOUT);
+        assert_loss_is_refreshed(&mut simulation, index);
     }
 }
 
@@ -123,7 +139,7 @@ fn registrant_that_crashes_delays_neither_this_repair_nor_the_next_beyond_a_minu
     );
     simulation.crash_node(2);
     assert!(simulation.run_until(REPAIR_TIMEOUT, |simulation| simulation.get_counter("refreshes") == 1));
-    assert_loss_is_repaired(&mut simulation, 3, REPAIR_TIMEOUT);
+    assert_loss_is_refreshed(&mut simulation, 3);
 }
 
 #[test]
@@ -135,7 +151,7 @@ fn fourth_loss_of_one_member_is_repaired_at_once_and_refreshed_after_the_long_ga
     });
     simulation.parameters.disk_losses = vec![DiskLoss::Wipe];
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
-    (0..3).for_each(|_| assert_loss_is_repaired(&mut simulation, 1, REPAIR_TIMEOUT));
+    (0..3).for_each(|_| assert_loss_is_refreshed(&mut simulation, 1));
     let started_at = simulation.now;
     assert_loss_is_repaired(&mut simulation, 1, Duration::from_secs(10));
     let timeout = REPAIR_TIMEOUT - (simulation.now - started_at);

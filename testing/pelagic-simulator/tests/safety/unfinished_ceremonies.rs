@@ -113,7 +113,30 @@ fn control_lost_share_is_replaced_once_the_chain_pauses() {
     let first_height = simulation.genesis.schedule.compute_first_height(6);
     // R1 allows a refresh only before the lead, which starts at the third height of each epoch.
     stop_chain_at(&mut simulation, first_height);
-    assert!(simulation.run_until(TIMEOUT, has_share));
+    let has_refreshed = |simulation: &Simulation| simulation.get_counter("refreshes") > 0;
+    assert!(simulation.run_until(TIMEOUT, |simulation| has_share(simulation) && has_refreshed(simulation)));
+}
+
+/// The genesis sharing is overdue in log 4, which the committee of epoch 3 keeps. In another log, the handoff's Open
+/// abandons the refresh (R7).
+#[test]
+fn only_the_refresh_of_an_overdue_sharing_continues_in_the_lead() {
+    const EPOCH_LENGTH: u64 = 40;
+    let refresh_counts = [2, 3].map(|epoch| {
+        let mut simulation =
+            Simulation::new(Parameters { epoch_length: EPOCH_LENGTH, ..Parameters::new_fault_free(1) });
+        let wait_for_offset = |simulation: &mut Simulation, offset: u64| {
+            let height = Some(epoch * EPOCH_LENGTH + offset);
+            assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= height));
+        };
+        assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
+        simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+        wait_for_offset(&mut simulation, EPOCH_LENGTH * 3 / 4);
+        simulation.set_message_filter(|_| true);
+        wait_for_offset(&mut simulation, EPOCH_LENGTH - 1);
+        simulation.get_counter("refreshes")
+    });
+    assert_eq!(refresh_counts, [0, 1]);
 }
 
 /// Expected to fail: each CarryOver abandons the handoff, and deferring it would pause finality in every epoch.
