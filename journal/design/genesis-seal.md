@@ -32,5 +32,10 @@ as a lost disk of the genesis committee.
 ## Across an upgrade
 
 A member that also missed a change of the wire version exchanges only handshakes, and follows `f + 1` upgraded genesis members.
-With fewer, as in seed 48712, its operator starts the next binary, which then fetches the seal. A handshake cannot carry the
-seal: it has a limit of 2 KiB, which the complaints in the entry can exceed.
+With fewer, as in seed 48712, its operator had to start the next binary. From wire version 9 on, [the handshake carries the seal](../bugs/new-missed-genesis-and-upgrade.md).
+
+## No copy of the seal
+
+No fix exists. The genesis file precedes the group key, so only the founders' signatures connect the two. Once every copy of the seal is lost and the other founders have left,
+whatever the real committee can show, strangers can show for a key of their own. The founder must follow both or neither.
+`running_founder_joins_after_the_loss_of_every_seal` is expected to fail.

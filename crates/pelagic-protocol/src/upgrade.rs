@@ -12,7 +12,7 @@ use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_types::committee::Thresholds;
 use pelagic_types::identifiers::PeerId;
 
-pub use self::evidence::UpgradeEvidence;
+pub use self::evidence::{UpgradeEvidence, verify_genesis_seal};
 
 /// A configured `upgrade_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -68,7 +68,7 @@ pub fn check_progress(input: &[u8]) {
 pub fn check_announcement(input: &[u8]) {
     let decode_prefix = |mut input: &[u8]| <Announcement as borsh::BorshDeserialize>::deserialize(&mut input);
     let Ok(announcement) = decode_bounded(input, decode_prefix) else { return };
-    assert!([input, &[0, 0]].concat().starts_with(&borsh::to_vec(&announcement).unwrap()));
+    assert!([input, &[0; 4]].concat().starts_with(&borsh::to_vec(&announcement).unwrap()));
 }
 
 pub fn generate_seeds() -> Vec<Seed> {

@@ -155,6 +155,7 @@ impl<'a> Services<'a> {
             credentials: self.credentials.clone(),
             monitor: monitor.clone(),
             directory: self.local.directory.clone(),
+            genesis: self.local.genesis.clone(),
             scheduled_at: *self.final_height.borrow(),
             problems,
         };

@@ -149,11 +149,9 @@ fn founder_with_an_anchor_follows_an_upgraded_later_committee() {
     assert_eq!(decide_founder_switches()[0], Ok(true));
 }
 
-/// Expected to fail: without the group key, it cannot verify that committee's certificate, and reports `anchor_required`.
 #[test]
-#[should_panic(expected = "left: Ok(false)")]
-fn founder_that_missed_the_genesis_follows_an_upgraded_later_committee() {
-    assert_eq!(decide_founder_switches()[1], Ok(true));
+fn founder_follows_no_later_committee_without_a_proof_of_the_group_key() {
+    assert_eq!(decide_founder_switches()[1], Ok(false));
 }
 
 /// Returns whether a founder follows four upgraded members of a later committee, with the anchor and without it.

@@ -51,14 +51,16 @@ pub(crate) fn adopt_group_key(
             Err(KEY_MISMATCH)
         };
     }
-    let (key, schedule) =
-        (PublicKey::from_bytes(&group_key.0).expect("a quorum derived `group_key`"), replica.schedule);
-    let anchor =
-        TrustAnchor::new(context.genesis.chain_id.clone(), key, schedule.first_height, schedule.epoch_length)
-            .expect("the genesis is valid");
+    let anchor = create_anchor(&context.genesis, group_key).expect("a quorum derived `group_key`");
     context.push_effect(Effect::SaveAnchor(anchor.clone()));
     replica.ledger.set_anchor(anchor);
     Ok(true)
+}
+
+/// Returns the anchor of the chain of `genesis`, if `group_key` is a valid point.
+pub(crate) fn create_anchor(genesis: &Genesis, group_key: Bytes<96>) -> Option<TrustAnchor> {
+    let (key, schedule) = (PublicKey::from_bytes(&group_key.0).ok()?, genesis.schedule);
+    TrustAnchor::new(genesis.chain_id.clone(), key, schedule.first_height, schedule.epoch_length).ok()
 }
 
 /// Ends each of `ranges` at its last intact record, because the ledger needs the certificate of its final height.

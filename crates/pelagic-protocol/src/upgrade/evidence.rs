@@ -1,12 +1,26 @@
 //! What upgraded peers prove in their handshakes: a final height, and their membership in its committee.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::Thresholds;
+use pelagic_types::genesis::Genesis;
+use pelagic_types::genesis_seal::GenesisSeal;
+use pelagic_types::hasher::Hasher;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::membership_proof::MembershipProof;
+
+use crate::replica::create_anchor;
+
+/// Returns the anchor that `encoded` proves, if it is a seal of the founders of `genesis`.
+pub fn verify_genesis_seal(genesis: &Arc<Genesis>, encoded: &[u8]) -> Option<TrustAnchor> {
+    let seal: GenesisSeal = borsh::from_slice(encoded).ok()?;
+    let group_key = seal.find_group_key()?;
+    Hasher::new(genesis.clone()).verify_quorum(seal.decision, &genesis.committee, None).ok()?;
+    create_anchor(genesis, group_key)
+}
 
 /// The verified part of what upgraded peers have announced. Only certified committees and their members take memory.
 #[derive(Default)]

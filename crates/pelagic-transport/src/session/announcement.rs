@@ -62,6 +62,9 @@ pub struct Announcement {
     /// The sender's unverified signature on its public keys. Only a probe has it, and none of a wire version below 9.
     #[borsh(deserialize_with = "deserialize_appended_option")]
     pub key_proof: Option<Box<[u8; 48]>>,
+    /// The encoded proof of the group key. Only a dialer sends it, to a peer with a lower wire version and no anchor.
+    #[borsh(deserialize_with = "deserialize_appended_option")]
+    pub genesis_seal: Option<Vec<u8>>,
 }
 
 /// The unverified certificate that an authenticated peer has announced.
@@ -74,6 +77,8 @@ pub struct AnnouncedCertificate {
     pub encoded: Vec<u8>,
     /// Present only if the peer has a higher wire version.
     pub membership_proof: Option<Box<MembershipProof>>,
+    /// See [`Announcement::genesis_seal`].
+    pub genesis_seal: Option<Vec<u8>>,
 }
 
 /// Decodes an option, which is also `None` at the end of `reader`.

@@ -25,6 +25,11 @@ const PREAMBLE_SIZE: usize = 6;
 /// The size of `<- e, ee, s, es` without a payload.
 const MAX_NOISE_OVERHEAD: usize = 96;
 const MAX_MESSAGE_SIZE: usize = 2 << 10;
+/// The limit of the last message, for a listener without an anchor and a dialer with a higher wire version.
+/// A genesis seal of 1,000 members with 333 complaints has 52 kB.
+const MAX_SEALED_MESSAGE_SIZE: usize = u16::MAX as usize;
+/// The first wire version that accepts a genesis seal.
+const SEAL_WIRE_VERSION: u32 = 9;
 
 /// Why a connection is opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +47,10 @@ pub trait ChainState: Send + Sync {
     fn read_highest_certificate(&self) -> Option<Vec<u8>>;
     /// Returns the proof that this node is in the committee of an encoded certificate.
     fn prove_membership(&self, _certificate: &[u8]) -> Option<MembershipProof> {
+        None
+    }
+    /// Returns the stored genesis seal, encoded.
+    fn read_genesis_seal(&self) -> Option<Vec<u8>> {
         None
     }
 }
@@ -108,13 +117,19 @@ impl Credentials {
         let mut state = self.create_state(purpose, true)?;
         let first_message = encode_message(&mut state, &self.version.wire.to_be_bytes())?;
         stream.write_all(&[&encode_preamble(purpose)[..], &first_message].concat()).await?;
-        let announcement = receive_announcement(&mut stream, &mut state).await?;
+        let announcement = receive_announcement(&mut stream, &mut state, MAX_MESSAGE_SIZE).await?;
         let peer_id = get_remote_peer_id(&state);
         if expected_peer_id.is_some_and(|expected| expected != peer_id) {
             return Err(TransportError::UnexpectedPeer { peer_id });
         }
         let wire_version = announcement.version.wire;
-        let mut last_message = encode_message(&mut state, &self.encode_announcement(purpose, wire_version))?;
+        let needs_seal = announcement.group_key_hash.is_none()
+            && (SEAL_WIRE_VERSION..self.version.wire).contains(&wire_version);
+        let genesis_seal = needs_seal.then(|| self.chain.read_genesis_seal()).flatten();
+        let genesis_seal =
+            genesis_seal.filter(|seal| seal.len() + MAX_MESSAGE_SIZE <= MAX_SEALED_MESSAGE_SIZE);
+        let mut last_message =
+            encode_message(&mut state, &self.encode_announcement(purpose, wire_version, genesis_seal))?;
         if purpose == Purpose::Probe || wire_version != self.version.wire {
             // No record will follow.
             stream.write_all(&std::mem::take(&mut last_message)).await?;
@@ -129,12 +144,14 @@ impl Credentials {
         purpose: Purpose,
     ) -> Result<Session, TransportError> {
         let mut state = self.create_state(purpose, false)?;
-        let payload = receive_message(&mut stream, &mut state).await?;
+        let payload = receive_message(&mut stream, &mut state, MAX_MESSAGE_SIZE).await?;
         let wire_version = u32::from_be_bytes(*payload.first_chunk().ok_or(TransportError::Announcement)?);
         stream
-            .write_all(&encode_message(&mut state, &self.encode_announcement(purpose, wire_version))?)
+            .write_all(&encode_message(&mut state, &self.encode_announcement(purpose, wire_version, None))?)
             .await?;
-        let announcement = receive_announcement(&mut stream, &mut state).await?;
+        let accepts_seal = wire_version > self.version.wire && self.chain.compute_group_key_hash().is_none();
+        let max_message_size = if accepts_seal { MAX_SEALED_MESSAGE_SIZE } else { MAX_MESSAGE_SIZE };
+        let announcement = receive_announcement(&mut stream, &mut state, max_message_size).await?;
         finish_handshake(stream, state, announcement, Vec::new())
     }
 
@@ -147,7 +164,12 @@ impl Credentials {
         Ok(Box::new(start_handshake(&self.key_pair, &prologue, is_initiator)?))
     }
 
-    fn encode_announcement(&self, purpose: Purpose, peer_wire_version: u32) -> Vec<u8> {
+    fn encode_announcement(
+        &self,
+        purpose: Purpose,
+        peer_wire_version: u32,
+        genesis_seal: Option<Vec<u8>>,
+    ) -> Vec<u8> {
         let is_peer_outdated = peer_wire_version < self.version.wire;
         let final_certificate = is_peer_outdated.then(|| self.chain.read_highest_certificate()).flatten();
         let announcement = Announcement {
@@ -161,6 +183,7 @@ impl Credentials {
             instance_id: self.instance_id,
             client_url: self.client_url.clone().map(Box::new),
             key_proof: (purpose == Purpose::Probe).then(|| Box::new(self.key_proof)),
+            genesis_seal,
         };
         borsh::to_vec(&announcement).expect("writing to a Vec is infallible")
     }
@@ -185,10 +208,11 @@ fn encode_message(state: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>,
 async fn receive_message(
     stream: &mut TcpStream,
     state: &mut HandshakeState,
+    max_message_size: usize,
 ) -> Result<Vec<u8>, TransportError> {
     let message_size = usize::from(stream.read_u16().await?);
-    if message_size > MAX_MESSAGE_SIZE {
-        return Err(TransportError::MessageSize { message_size, max_message_size: MAX_MESSAGE_SIZE });
+    if message_size > max_message_size {
+        return Err(TransportError::MessageSize { message_size, max_message_size });
     }
     let mut message = vec![0; message_size];
     stream.read_exact(&mut message).await?;
@@ -201,8 +225,10 @@ async fn receive_message(
 async fn receive_announcement(
     stream: &mut TcpStream,
     state: &mut HandshakeState,
+    max_message_size: usize,
 ) -> Result<Announcement, TransportError> {
-    Announcement::decode(&receive_message(stream, state).await?).ok_or(TransportError::Announcement)
+    Announcement::decode(&receive_message(stream, state, max_message_size).await?)
+        .ok_or(TransportError::Announcement)
 }
 
 fn get_remote_peer_id(state: &HandshakeState) -> PeerId {

@@ -229,6 +229,7 @@ impl Router {
         }
         let certificate = session.announcement.final_certificate.take();
         let membership_proof = session.announcement.membership_proof.take();
+        let genesis_seal = session.announcement.genesis_seal.take();
         let is_admitted = self.access_table(|table| {
             if let Some(peer) = table.find_peer(session.peer_id) {
                 peer.announcement = Some(Arc::new(session.announcement.clone()));
@@ -247,6 +248,7 @@ impl Router {
                 is_from_non_member,
                 encoded,
                 membership_proof: membership_proof.filter(|_| remote.wire > local.wire),
+                genesis_seal,
             });
         }
         if remote.wire != local.wire {

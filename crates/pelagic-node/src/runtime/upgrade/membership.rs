@@ -8,6 +8,8 @@ use pelagic_crypto::sha256::compute_sha256;
 use pelagic_protocol::{Bytes, Hash, MembershipProof, PeerId};
 use pelagic_storage::{DataDirectory, UpgradeRecord};
 use pelagic_transport::ChainState;
+use pelagic_types::bytes::encode_value;
+use pelagic_types::genesis_seal::GenesisSeal;
 
 /// The [`ChainState`] of a data directory, with the proofs of one peer.
 pub(crate) struct MembershipProver {
@@ -40,6 +42,10 @@ impl ChainState for MembershipProver {
             *cache = Some((root, MembershipProof::new(&members, self.peer_id)));
         }
         cache.as_ref()?.1.clone()
+    }
+
+    fn read_genesis_seal(&self) -> Option<Vec<u8>> {
+        Some(encode_value(&GenesisSeal::read_from(&*self.directory).ok()??))
     }
 }
 

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::Certificate;
+use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_protocol::{
-    OverdueUpgrade, PeerId, UpgradeClaim, UpgradeEvidence, UpgradeObservations, UpgradeSchedule,
+    Genesis, OverdueUpgrade, PeerId, UpgradeClaim, UpgradeEvidence, UpgradeObservations, UpgradeSchedule,
+    verify_genesis_seal,
 };
 use pelagic_storage::{DataDirectory, UpgradeRecord};
 use pelagic_transport::{AnnouncedCertificate, Credentials, PeerMonitor, PeerReport};
@@ -54,6 +55,7 @@ pub(crate) struct Upgrader {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) monitor: Arc<PeerMonitor>,
     pub(crate) directory: Arc<DataDirectory>,
+    pub(crate) genesis: Arc<Genesis>,
     /// The highest final height when `upgrade` got its height.
     pub(crate) scheduled_at: Option<u64>,
     pub(crate) problems: watch::Sender<UpgradeProblems>,
@@ -63,6 +65,8 @@ pub(crate) struct Upgrader {
 #[derive(Default)]
 struct HandshakeState {
     evidence: UpgradeEvidence,
+    /// What a genesis seal has proved to a node without an anchor. The next binary fetches and stores the seal itself.
+    announced_anchor: Option<TrustAnchor>,
     non_member_verified_at: Option<Instant>,
     round: Option<ProbeRound>,
     /// When the last round ended, and its result.
@@ -128,13 +132,21 @@ impl Upgrader {
 
     /// Returns whether `announced` is worth a new decision.
     fn add_evidence(&self, state: &mut HandshakeState, announced: AnnouncedCertificate) -> bool {
-        let AnnouncedCertificate { peer_id, is_from_non_member, encoded, membership_proof } = announced;
+        let AnnouncedCertificate { peer_id, is_from_non_member, encoded, membership_proof, genesis_seal } =
+            announced;
         let is_rate_limited = is_from_non_member
             && state
                 .non_member_verified_at
                 .is_some_and(|time| time.elapsed() < NON_MEMBER_VERIFICATION_INTERVAL);
-        if !is_rate_limited && let Some(history) = self.directory.get_history() {
-            state.evidence.add_certificate(&encoded, history.get_anchor());
+        if !is_rate_limited {
+            let stored_anchor = self.directory.get_history().map(|history| history.get_anchor());
+            if stored_anchor.is_none() && state.announced_anchor.is_none() {
+                state.announced_anchor =
+                    genesis_seal.and_then(|seal| verify_genesis_seal(&self.genesis, &seal));
+            }
+            if let Some(anchor) = stored_anchor.or(state.announced_anchor.as_ref()) {
+                state.evidence.add_certificate(&encoded, anchor);
+            }
             if is_from_non_member {
                 state.non_member_verified_at = Some(Instant::now());
             }
