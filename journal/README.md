@@ -65,6 +65,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Late endorsers](design/late-endorsers.md)
 - [The control pass during a ceremony](design/control-pass.md)
 - [Ceremonies across the seal](design/ceremonies-across-the-seal.md)
+- [Repairing one share](design/share-repair.md)
 
 ## Identities and keys
 
