@@ -9,6 +9,7 @@ mod deadlocks;
 mod deep_pipelines;
 mod derivations;
 mod epochs;
+mod exact_quorums;
 mod fork_costs;
 mod forks;
 mod freshness;

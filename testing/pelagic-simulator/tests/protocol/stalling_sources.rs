@@ -50,7 +50,18 @@ fn sources_that_hold_every_lease_sustain_no_backlog_at_short_rounds() {
 /// Ranks are predictable, so the coalition holds those of the first heights. Only a backup can refute its notices.
 #[test]
 fn false_notices_of_every_ranked_collector_postpone_no_first_draw() {
-    for seed in 0..4 {
+    assert_timely_under_false_notices(4, Config::default().retry_fan_out);
+}
+
+/// Expected to fail: "Collectors that stall" in docs/known-issues.md. One attempt costs as much as two false alarms (C13).
+#[test]
+#[should_panic(expected = "P6: ")]
+fn false_notices_postpone_no_draw_while_the_debt_is_high() {
+    assert_timely_under_false_notices(24, 256);
+}
+
+fn assert_timely_under_false_notices(seed_count: u64, retry_fan_out: usize) {
+    for seed in 0..seed_count {
         for behavior in [Behavior::SilentCollector, Behavior::HiddenLocks] {
             let behaviors = vec![Behavior::StallingCollector { delay_ms: 60_000 }, behavior];
             let mut simulation = Simulation::new(Parameters {
@@ -61,7 +72,7 @@ fn false_notices_of_every_ranked_collector_postpone_no_first_draw() {
                 is_synchronous: true,
                 latency_limit: Some(LATENCY_LIMIT),
                 regional_loss_probability: Some(0.0),
-                config: Config { collector_count: 1, ..Config::default() },
+                config: Config { collector_count: 1, retry_fan_out, ..Config::default() },
                 plan: Some(Plan::new(Placement::Collectors(1), Behavior::Combined(behaviors), 2)),
                 ..Parameters::new_fault_free(seed)
             });

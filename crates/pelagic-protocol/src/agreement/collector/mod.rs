@@ -53,6 +53,10 @@ use crate::timer::Timer;
 /// A saturation ends this many times `max_round_trip` after its queue.
 const SATURATION_ROUND_TRIP_COUNT: u32 = 16;
 
+/// A stall of this many times `max_round_trip` can use up the budget. Its end cancels that debt, since the collectors may
+/// have failed meanwhile (C13).
+const STALL_ROUND_TRIP_COUNT: u32 = 24;
+
 /// A height is queued if it opens while this many lower ones await their vote quorum. At the chain's own pace a longer
 /// wait would add to every height without a prompt leader, and so sustain the lag.
 const MIN_QUEUED_HEIGHT_COUNT: usize = 2;
@@ -112,6 +116,9 @@ impl Collector {
         let height_count = closed.filter(|(position, _)| matches!(position, Position::Height(_))).count();
         if height_count > 0 {
             self.budget.record_finalization(context, height_count);
+            if context.now >= self.finalized_at + context.config.max_round_trip * STALL_ROUND_TRIP_COUNT {
+                self.budget = RetryBudget::default();
+            }
             self.standing.remove_expired(std::mem::replace(&mut self.finalized_at, context.now));
         }
     }

@@ -290,3 +290,17 @@ fn offers_of_one_collector_are_answered_within_its_own_budget() {
     let counts = [(flooding, 1000), (other, 1000), (flooding, 1250)];
     assert_eq!(counts.map(|(sender, now_ms)| count_requests(sender, now_ms)), [193, 193, 16]);
 }
+
+#[test]
+fn final_height_cancels_the_debt_only_after_a_stall() {
+    let fixture = Fixture::new(4);
+    let verdicts = [5, 6].map(|seconds| {
+        let (mut context, mut collector) = (fixture.create_context(0), Collector::default());
+        collector.open_position(&context, POSITION, &fixture.genesis.committee);
+        context.now = Duration::from_secs(seconds);
+        collector.record_retry(&context, 900);
+        collector.close_positions(&context, |_| false);
+        collector.may_add_targets(&mut context, Position::Height(Height(2)))
+    });
+    assert_eq!(verdicts, [false, true]);
+}
