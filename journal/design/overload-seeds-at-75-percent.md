@@ -45,3 +45,17 @@ Three or four seeds have most late heights, so differences below a factor of two
 [The patch](overload-seeds-churn.patch) has the switches. An entry of 16 members now takes 120 messages instead of 540, and its dishonest or failed collector costs one retry of 0.6 to 0.8 s.
 
 All 117 overload seeds below 2,000 pass, with 1733. **Tests:** `log_entry_has_one_source_per_member` and `collector_on_a_busy_processor_rarely_asks_for_signatures`.
+
+## The loads of 0.3.0
+
+`backlog_drains_on_a_busy_processor` has its 74% again. These do not, although each was tried:
+
+| check | at 75% |
+| --- | --- |
+| one member's link | Seed 3 takes 22.6 s of 20. |
+| `backlog_drains_if_votes_wait…` | Seed 2 takes 57.5 s of 40. |
+| `backlog_drains_after_a_restart_of_all_behind_full_queues` | The lag stays at 2 to 4 s. Each end of it brings back the witnesses, their promotions and the ceremony. |
+| `reconnections_repeat_only…` | The streams close every 2 s for 25 s; the simulator lacks T13. The backlog then drains at 0.1 heights per second. |
+| the seeds, without halving the load on one site | 0 to 1 of the 80 hard ones never drains, and 2 to 6 have over 1% late heights at first. Among the 117 of `check-mutations`, that would fail about every other change. |
+
+No witnesses under overload, and no lease for a congested member or a leader beside a busy one, changed these figures by less than chance.

@@ -65,7 +65,7 @@ fn crash_last_members(simulation: &mut Simulation) {
     simulation.advance_time(Duration::from_secs(5));
 }
 
-/// Expected to fail: "Restarts and stalls with exactly a quorum" in docs/known-issues.md. The restarted member has reserved the next
+/// Expected to fail: "Restarts and partitions with exactly a quorum" in docs/known-issues.md. The restarted member has reserved the next
 /// height, so that needs view 2 (S17).
 #[test]
 #[should_panic(expected = "P6: ")]
@@ -95,7 +95,7 @@ fn heights_are_timely_after_a_partition_of_40_seconds() {
     });
 }
 
-/// Expected to fail: "Restarts and stalls with exactly a quorum" in docs/known-issues.md.
+/// Expected to fail: "Restarts and partitions with exactly a quorum" in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "P6: ")]
 fn heights_are_timely_once_a_member_resumes_whose_collectors_have_died() {
