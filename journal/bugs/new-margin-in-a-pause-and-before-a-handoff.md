@@ -17,6 +17,8 @@
   Overload alone makes nobody `Paused`, so it adds no message.
 - **Cost.** If stopped chain nodes stall finality, the margin falls one control pass and one message later. If they fail to resume after a pause, it falls 2 s later.
   Each other member then sends two more inventories.
+- **On seven processes,** one run each: the margins ranged from -4 to 2 in the pause before the fix, and were always 2 with it. When only four chain nodes resumed, all were 0 after 2.3 s.
+  The true value was -1: the member with the long interval counts until its own block is overdue, as it did before.
 - **Failed attempt.** A member whose next block has awaited finality for the timeout claimed a new state, `Stalled`, and `Paused` members counted unless some member did.
   On processes the margin then stayed 2 in three runs. But each member sends two more inventories per stall, also under overload, and
   `reconnections_repeat_only_the_lowest_heights_of_a_backlog_under_overload` failed on seed 0, where it observed no vote. That was not traced, so the change is not applied.
