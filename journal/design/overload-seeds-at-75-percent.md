@@ -46,6 +46,9 @@ Three or four seeds have most late heights, so differences below a factor of two
 
 All 117 overload seeds below 2,000 pass, with 1733. **Tests:** `log_entry_has_one_source_per_member` and `collector_on_a_busy_processor_rarely_asks_for_signatures`.
 
+Of the new overload seeds 10,000 to 10,599, only 10508 fails. One in 600 does not show a lower rate than the former 0.4%. It restarts seven of ten members on processors at 75%, 20 ms apart. Each step then keeps three or four collectors,
+and about three leases start, renew or end per second. That is probably the cause of `handoffs_after_a_restart_on_processors_at_75_percent…`, which still fails: such hosts take each other for distant.
+
 ## The loads of 0.3.0
 
 `backlog_drains_on_a_busy_processor` has its 74% again. These do not, although each was tried:
