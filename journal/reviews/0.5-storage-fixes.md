@@ -22,7 +22,7 @@ All 57 scripts of bugs 128 to 146 and 153 to 162 pass.
 One start of this version without `upgrade_height` now converts the directory, so that member cannot return to 0.4.0. And `decommission --force` refuses a linked `secrets/`.
 
 **Two other failures.** One run of 7 members with a fork at each 20 ms round missed its deadline on saturated cores, at about 20 heights per second.
-A test build never seated a joiner in two runs with epochs of 1.3 s, whose late rosters carried over. Two earlier release builds passed that seed.
+A test build never seated a joiner in two runs with epochs of 1.3 s, whose late rosters carried over. Release builds from before and after it passed that seed.
 
 ## Changed tests
 
