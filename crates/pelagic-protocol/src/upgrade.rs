@@ -94,8 +94,10 @@ impl UpgradeSchedule {
         }
         self.check_switch(thresholds, &claims, is_announced)?;
         // A member that has switched cannot return, so further conditions could only isolate it. One that was started
-        // with the next binary too early has no certificate of `height`.
-        if is_announced && claims.contains(&UpgradeClaim::Upgraded) {
+        // with the next binary too early has no certificate of `height`, but `f + 1` of those leave no quorum either.
+        if is_announced && claims.contains(&UpgradeClaim::Upgraded)
+            || Self::has_correct_upgraded_member(thresholds, &claims)
+        {
             return Ok(true);
         }
         let count_prepared = |peers: &[PeerId]| self.count_prepared(&observations.list_claims(peers));

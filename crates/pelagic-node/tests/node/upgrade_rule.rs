@@ -61,6 +61,18 @@ fn only_the_first_switch_needs_prepared_share_holders_and_successors() {
 }
 
 #[test]
+fn weak_quorum_of_upgraded_members_needs_no_certificate_whether_or_not_the_height_is_final() {
+    let (committee, evidence) = (create_committee(), UpgradeEvidence::default());
+    for final_height in [SCHEDULE.height - 1, SCHEDULE.height] {
+        let mut observations =
+            create_observations(&committee, &[Scheduled(5), Upgraded, Upgraded], &evidence);
+        observations.final_height = Some(final_height);
+        observations.share_holders.remove(2);
+        assert_eq!(SCHEDULE.decide_switch(&observations), Ok(true), "final_height {final_height}");
+    }
+}
+
+#[test]
 fn each_committee_has_its_own_quorum() {
     let (committee, evidence) = (create_committee(), UpgradeEvidence::default());
     let mut observations = create_observations(&committee, &[Scheduled(5); 4], &evidence);
