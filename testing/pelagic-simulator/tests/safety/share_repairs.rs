@@ -151,6 +151,17 @@ fn members_whose_refresh_the_handoff_supersedes_sign_before_the_seal() {
 }
 
 #[test]
+fn member_whose_refresh_does_not_end_has_a_share_within_a_minute() {
+    let mut simulation = start_chain(4);
+    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+    replace_disks(&mut simulation, &[1]);
+    simulation.advance_time(Duration::from_secs(25));
+    assert_eq!(simulation.get_counter("share_requests"), 0);
+    assert!(simulation.run_until(Duration::from_secs(35), |simulation| count_shares(simulation, 1) == 1));
+    assert_eq!(simulation.get_counter("refreshes"), 0);
+}
+
+#[test]
 fn refresh_supersedes_the_repaired_share_of_the_next_epoch() {
     let mut simulation = start_sealed_chain(4);
     replace_disks(&mut simulation, &[1]);

@@ -22,6 +22,8 @@ use crate::job::JobQueue;
 use crate::sync::{Objects, Peers};
 use crate::timer::Timer;
 
+/// How long a member awaits a refresh before it repairs its share. One with a third of 400 members wiped takes about 20 s.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
 /// A round of queries ends after this many times `max_round_trip` without an answer, plus the time to connect to all.
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 8;
 /// That time doubles with each timeout that one of its helpers has caused, up to this often.
@@ -33,6 +35,7 @@ pub(super) struct ShareRepairs(BTreeMap<Hash, ShareRepair>);
 
 struct ShareRepair {
     committee: Arc<Committee>,
+    starts_at: Duration,
     /// By member index, how many rounds have timed out without its answer.
     timeout_counts: BTreeMap<u16, u32>,
     offenders: BTreeSet<u16>,
@@ -72,15 +75,27 @@ impl ShareRepairs {
                 if !shares.is_unobtainable(&root) || signer.get_keys().has_share(&root) {
                     continue;
                 }
-                if let Some(repair) = previous.remove(&root) {
-                    self.0.insert(root, repair);
-                } else if !can_refresh_soon(log, &context.genesis.schedule, next_height, (log_id, root)) {
-                    self.0.entry(root).or_insert_with(|| ShareRepair::new(epoch.committee.clone()));
+                let awaits_refresh =
+                    can_refresh_soon(log, &context.genesis.schedule, next_height, (log_id, root));
+                // The refresh has ended, and its first final height supersedes this sharing.
+                if awaits_refresh && root != epoch.get_newest_sharing() {
+                    continue;
+                }
+                let repair = self.0.entry(root).or_insert_with(|| {
+                    let starts_at = context.now + REFRESH_TIMEOUT;
+                    previous
+                        .remove(&root)
+                        .unwrap_or_else(|| ShareRepair::new(epoch.committee.clone(), starts_at))
+                });
+                if !awaits_refresh {
+                    repair.starts_at = context.now;
                 }
             }
         }
         for (root, repair) in &mut self.0 {
-            if let Some(sharing) = objects.request_sharing(context, *root) {
+            if context.poll_deadline(Timer::Control, repair.starts_at)
+                && let Some(sharing) = objects.request_sharing(context, *root)
+            {
                 repair.advance_stage(context, signer, log, &sharing, peers);
             }
         }
@@ -135,9 +150,10 @@ impl ShareRepairs {
 }
 
 impl ShareRepair {
-    fn new(committee: Arc<Committee>) -> Self {
+    fn new(committee: Arc<Committee>, starts_at: Duration) -> Self {
         Self {
             committee,
+            starts_at,
             timeout_counts: BTreeMap::new(),
             offenders: BTreeSet::new(),
             stage: Stage::Selecting,
