@@ -28,6 +28,9 @@ Two ways to avoid the audit's disclosure fail:
 A repair leaves the lost disk's copy valid, which a refresh does not. So the refresh stays the usual remedy, and a member that was repaired still asks for one as soon as R1 allows it, unless it restarts first.
 Disks that are replaced in turn during one lead now all hold shares of one sharing; before, at most `f` could be replaced then. A limit of `f` repairs per sharing would restore that, but with four members the second loss would wait again.
 
+The first version waited for a refresh without a limit. With 43 of 130 processes wiped on five saturated cores, they had no share for 60 s and more in both runs. Where the logs were kept, the refresh was still running when the lead began
+after 36 s, and the repair took 9 to 20 s more. So a repair now also starts after 30 s without a refresh. A third run took 23 s, but its lead began before that limit.
+
 ## Model
 
 | model | change | result |
