@@ -8,7 +8,7 @@
 | It also delays the next refresh by 60 s | That needs a final height under the new sharing, which awaited every registrant for `refresh_grace_period` | Once `q` members report the share, the sharing signs after 15 s, and alone after 30 s instead of 75 s |
 | A member's third loss in an epoch waits for the handoff, up to 6 hours | Two requests per member counted | Three are served after the short gap, and later ones after the long gap of 15 minutes |
 | `f` of 400 members can force 266 refreshes per epoch | Each had its own two | Repeated requests share a budget of 24, so they force at most 157 after the short gap, and 24 after the long one |
-| A loss after the handoff's Open waits for the next epoch, up to 30 minutes | The seal ends the log in which a refresh would be decided | `q` members [repair](../design/share-repair.md) the share. They do so too after a fourth loss, and for a refresh that the handoff supersedes |
+| A loss after the handoff's Open waits for the next epoch, up to 30 minutes | The seal ends the log in which a refresh would be decided | `q` members [repair](../design/share-repair.md) the share. They do so too after a fourth loss, and for a refresh that the handoff supersedes. That is limited to [`f` members per sharing](new-discarded-disks-hold-a-quorum.md) |
 
 [The design](../design/refresh-gap.md#repeated-requests) has the trade-offs, and the first attempt at the last row. [A second one](../design/ceremonies-across-the-seal.md) holds in the design model, and is not built.
 

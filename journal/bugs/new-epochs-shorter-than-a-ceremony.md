@@ -53,3 +53,6 @@ logs of the first option above. The pause stays, as a known issue instead of an 
 
 **The pause is removed.** A [repair](../design/share-repair.md) needs no log entry, so it outlasts any number of CarryOvers. The deferral and its file are deleted, and that test is an ordinary one. A dishonest claim
 to be unready pauses nothing any more either. The cost: on such a chain no refresh ever ends, so the share on a lost disk stays valid. A roster still takes no effect; [resuming a handoff](../design/ceremonies-across-the-seal.md#resuming-a-handoff) was not built.
+
+**The deferral is back, for the losses beyond `f`.** Repairs [had to be limited](new-discarded-disks-hold-a-quorum.md) to `f` members per sharing, so without a refresh each further loss would be permanent. A repaired member is ready before the deferral starts.
+`loss_beyond_f_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony` is expected to fail.

@@ -25,8 +25,8 @@ Two ways to avoid the audit's disclosure fail:
 
 ## When
 
-A repair leaves the lost disk's copy valid, which a refresh does not. So the refresh stays the usual remedy, and a member that was repaired still asks for one as soon as R1 allows it, unless it restarts first.
-Disks that are replaced in turn during one lead now all hold shares of one sharing; before, at most `f` could be replaced then. A limit of `f` repairs per sharing would restore that, but with four members the second loss would wait again.
+A repair leaves the lost disk's copy valid, which a refresh does not. So the refresh stays the usual remedy, and a member that was repaired still asks for one as soon as R1 allows it.
+The first version repaired any number of members, so disks that were replaced in turn [disclosed the group secret](../bugs/new-discarded-disks-hold-a-quorum.md). Now at most `f` per sharing are; with four members, a second one waits again.
 
 The first version waited for a refresh without a limit. With 43 of 130 processes wiped on five saturated cores, they had no share for 60 s and more in both runs. Where the logs were kept, the refresh was still running when the lead began
 after 36 s, and the repair took 9 to 20 s more. So a repair now also starts after 30 s without a refresh. A third run took 23 s, but its lead began before that limit.
@@ -53,4 +53,4 @@ were ready 15 s later, after S15's 16 heights. In the simulator, 33 of 100 had b
 
 A first version answered one query per job. During a handoff each job waits behind others of up to a second, so 133 receivers could have needed minutes; that is by calculation. A job now has up to 16.
 
-**Limit.** Dishonest helpers can take turns, each with an audit or a timeout of 4 s at 400 members. So 132 of them can delay a repair by about ten minutes. They delay a refresh by its windows too.
+**Limit.** Dishonest helpers can take turns, each with an audit or a timeout of 4 s at 400 members. Each answer also restarts the timeout, so 132 of them can delay a repair for hours, by calculation. They delay a refresh by its windows too.

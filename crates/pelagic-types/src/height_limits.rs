@@ -63,7 +63,7 @@ impl HeightLimits {
         max_round_trip: Duration,
     ) -> Self {
         let committee_size = u64::from(committee_size);
-        // At most two epochs have a committee.
+        // At most two epochs have a committee. S15 must also end within fewer epochs than R7 allows.
         let pipeline_depth = count_rounds(PIPELINE_DURATION, round_interval)
             .min(2 * epoch_length)
             .clamp(MIN_PIPELINE_DEPTH, compute_max_pipeline_depth(committee_size));

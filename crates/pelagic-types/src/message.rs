@@ -244,6 +244,8 @@ pub enum CeremonyMessage {
     RepairQuery { request: Box<RepairRequest>, query: RepairQuery },
     /// The answer to a query of the request with this identifier.
     RepairAnswer { request_id: Hash, answer: RepairAnswer },
+    /// The other answer: the sender has a share of the sharing `root`, but never helps with it (S20).
+    RepairRefusal { root: Hash },
 }
 
 /// A process whose disk holds a fresh key for `position`.

@@ -10,6 +10,7 @@ use super::readiness::ReadinessView;
 use super::sharings::{enable_refreshed_sharing, list_non_signers, select_exclusive_sharing};
 use crate::replica::{ControlState, SigningPreferences};
 use crate::sync::AwaitedAnswers;
+use crate::timer::Timer;
 
 impl Validator {
     pub(super) fn advance_control(&mut self) {
@@ -92,8 +93,14 @@ impl Validator {
         enable_refreshed_sharing(context, replica, peers);
         let non_signers = list_non_signers(context, replica, peers);
         context.get_environment_mut().set_non_signers(non_signers);
-        let exclusive_sharing = select_exclusive_sharing(context, replica, peers);
-        replica.set_preferences(SigningPreferences { exclusive_sharing });
+        let preferences = SigningPreferences {
+            exclusive_sharing: select_exclusive_sharing(context, replica, peers),
+            is_carry_over_deferred: self.deferral.poll_deferral(context, replica, peers),
+        };
+        if replica.get_preferences().is_carry_over_deferred && !preferences.is_carry_over_deferred {
+            context.trigger_timer(Timer::Agreement);
+        }
+        replica.set_preferences(preferences);
     }
 
     pub(super) fn find_state(&self) -> State {

@@ -81,7 +81,7 @@ impl Readiness {
         }
         let (log, recovered_height) = (replica.get_log(), replica.get_signer().get_recovered_height());
         let was_carry_over_due = !self.has_settled_head()
-            && !list_entry_candidates(log, replica.get_schedule(), recovered_height + 1).is_empty();
+            && !list_entry_candidates(log, replica.get_schedule(), recovered_height + 1, false).is_empty();
         self.settlement.advance_phase(&SettlementFacts {
             epochs: log.get_epochs(),
             next_log: replica.get_ledger().compute_next_log(),

@@ -17,6 +17,7 @@ use pelagic_types::identifiers::{CeremonyId, LogPosition};
 use pelagic_types::identity::{IdentityKeys, PublicKeys};
 use pelagic_types::message::MAX_CLAIMED_SHARINGS;
 use pelagic_types::report::CeremonyKind;
+use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::store::SecretStore;
 
 use super::retention::Retention;
@@ -179,6 +180,12 @@ impl KeyStore {
     /// Returns whether the decryption key of `encryption_key` is among the durable secrets.
     pub(crate) fn has_erasable_key(&self, encryption_key: Bytes<48>) -> bool {
         self.secrets.values().any(|secret| secret.get_encryption_key() == Some(encryption_key))
+    }
+
+    /// Returns whether an erasable key that the Open of `sharing` names is among the durable secrets. S10 keeps that key while
+    /// `sharing` is live, so a member without it has not registered, or has lost its disk since (S20).
+    pub fn has_named_key(&self, sharing: &SharingWithOpen) -> bool {
+        self.secrets.values().filter_map(Secret::get_encryption_key).any(|key| sharing.names_key(key))
     }
 
     /// Returns the share of the sharing `root`, and its G2 public key.

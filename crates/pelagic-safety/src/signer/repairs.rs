@@ -31,7 +31,8 @@ impl Signer {
         })
     }
 
-    /// Returns the handle that answers `request`, if its `sharing` is live and this validator holds a share of it.
+    /// Returns the handle that answers `request`, if its `sharing` is live and this validator holds a share of it, and the
+    /// key that its Open names. So at most `f` members of a sharing are repaired or have no such key.
     pub fn create_repair_helper(
         &self,
         epochs: &Epochs,
@@ -39,7 +40,8 @@ impl Signer {
         request: RepairRequest,
     ) -> Option<RepairHelper> {
         let root = sharing.get_root();
-        let epoch = self.find_recovered_epoch(epochs, sharing).filter(|_| request.root == root.0)?;
+        let is_allowed = request.root == root.0 && self.keys.has_named_key(sharing);
+        let epoch = self.find_recovered_epoch(epochs, sharing).filter(|_| is_allowed)?;
         Some(RepairHelper {
             request,
             committee: epoch.committee.clone(),
@@ -61,6 +63,7 @@ impl Signer {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_types::bytes::Bytes;
     use pelagic_types::config::Config;
     use pelagic_types::identifiers::ControlLogId;
     use pelagic_types::store::SecretStore;
@@ -82,6 +85,14 @@ mod tests {
         signer.start_repair(&history.epochs, &history.sharings[0], vec![1, 2, 3], &mut create_rng())
     }
 
+    /// Activates a sharing. Returns the names of the share, and of the key that its Open names.
+    fn activate_with_key(history: &mut SharingHistory) -> [SecretName; 2] {
+        let position = history.epochs.get_head();
+        let name = SecretName::FreshKey(position);
+        let key = create_signer(&[name]).keys.find_fresh_key(position).unwrap().key.get_encryption_key();
+        [history.activate_refresh(Some(Bytes(key))), name]
+    }
+
     #[test]
     fn asks_only_for_a_share_at_or_above_the_floor() {
         let mut history = SharingHistory::new();
@@ -95,8 +106,9 @@ mod tests {
     #[test]
     fn asks_and_helps_only_after_recovery_and_while_the_sharing_is_live() {
         let mut history = SharingHistory::new();
-        let share = history.activate_refresh(None);
-        let (signer, mut recovering) = (create_signer(&[share]), create_signer(&[share]));
+        let secrets = activate_with_key(&mut history);
+        let (signer, mut recovering) = (create_signer(&secrets), create_signer(&secrets));
+        let repaired = create_signer(&secrets[..1]);
         recovering.suspend_signing(ControlLogId(1));
         let request = start_repair(&signer, &history).unwrap().get_request().clone();
         let list_roles = |signer: &Signer, history: &SharingHistory| {
@@ -107,6 +119,7 @@ mod tests {
             [&signer, &recovering].map(|signer| list_roles(signer, &history)),
             [[true; 2], [false; 2]]
         );
+        assert_eq!(list_roles(&repaired, &history), [true, false]);
         history.activate_refresh(None);
         history.finalize_sharing(1);
         assert_eq!(list_roles(&signer, &history), [false; 2]);

@@ -77,18 +77,47 @@ fn healthy_epochs_have_no_repair_message() {
 }
 
 #[test]
-fn members_that_lose_their_disks_in_turn_after_the_seal_sign_in_both_epochs() {
-    let mut simulation = start_sealed_chain(4);
+fn f_members_that_lose_their_disks_in_turn_after_the_seal_sign_in_both_epochs() {
+    let mut simulation = start_sealed_chain(13);
     for index in 0..4 {
         replace_disks(&mut simulation, &[index]);
         assert_ready_in_time(&mut simulation, &[index]);
     }
-    simulation.crash_node(0);
+    (9..13).for_each(|index| simulation.crash_node(index));
     assert!(
         simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH + 2))
     );
-    let has_erased = |simulation: &Simulation| (1..4).all(|index| count_shares(simulation, index) == 1);
+    let has_erased = |simulation: &Simulation| (0..9).all(|index| count_shares(simulation, index) == 1);
     assert!(simulation.run_until(REPAIR_TIMEOUT, has_erased), "S10: a superseded share remains");
+}
+
+/// Replaces the disks of `f + 1` members in turn after the seal, and requires that only the first `f` are repaired.
+fn lose_more_than_f_disks() -> Simulation {
+    let mut simulation = start_sealed_chain(7);
+    for index in [0, 1, 0] {
+        replace_disks(&mut simulation, &[index]);
+        assert_ready_in_time(&mut simulation, &[index]);
+    }
+    replace_disks(&mut simulation, &[2]);
+    simulation.advance_time(REPAIR_TIMEOUT);
+    assert!(simulation.get_final_height() < Some(EPOCH_LENGTH));
+    simulation
+}
+
+/// With `f` dishonest members, their discarded disks would hold a quorum of shares.
+#[test]
+fn at_most_f_members_of_a_sharing_are_repaired() {
+    let mut simulation = lose_more_than_f_disks();
+    assert_eq!(count_shares(&simulation, 2), 0);
+    assert!(simulation.run_until(TIMEOUT, |simulation| is_ready(simulation, 2)));
+    assert_eq!(simulation.get_counter("refreshes"), 1);
+}
+
+/// Expected to fail: S20 forbids the repair, and no refresh precedes the boundary.
+#[test]
+#[should_panic(expected = "member 2 has no share")]
+fn member_beyond_f_losses_after_the_seal_has_a_share_within_a_minute() {
+    assert!(count_shares(&lose_more_than_f_disks(), 2) > 0, "member 2 has no share");
 }
 
 #[test]
@@ -100,7 +129,7 @@ fn f_members_that_lose_their_disks_together_are_repaired_by_the_remaining_quorum
 
 #[test]
 fn leaver_joiner_and_staying_member_get_the_shares_of_their_own_epochs() {
-    let mut simulation = start_chain(4);
+    let mut simulation = start_chain(7);
     let (leaver, joiner) = (0, start_joiner(&mut simulation));
     replace_member(&mut simulation, 1, leaver, joiner);
     wait_for_seal(&mut simulation);
@@ -162,12 +191,20 @@ fn member_whose_refresh_does_not_end_has_a_share_within_a_minute() {
 }
 
 #[test]
-fn refresh_supersedes_the_repaired_share_of_the_next_epoch() {
-    let mut simulation = start_sealed_chain(4);
-    replace_disks(&mut simulation, &[1]);
-    assert_ready_in_time(&mut simulation, &[1]);
-    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH)));
-    assert!(simulation.run_until(REPAIR_TIMEOUT, |simulation| simulation.get_counter("refreshes") == 1));
+fn refresh_supersedes_the_repaired_share_of_the_next_epoch_even_after_a_restart() {
+    for has_restart in [false, true] {
+        let mut simulation = start_sealed_chain(4);
+        replace_disks(&mut simulation, &[1]);
+        assert_ready_in_time(&mut simulation, &[1]);
+        if has_restart {
+            simulation.crash_node(1);
+            simulation.start_node(1);
+        }
+        assert!(
+            simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH))
+        );
+        assert!(simulation.run_until(REPAIR_TIMEOUT, |simulation| simulation.get_counter("refreshes") == 1));
+    }
 }
 
 /// The three follow the receiver, so its first request names them, and only a quorum of correct members remains.

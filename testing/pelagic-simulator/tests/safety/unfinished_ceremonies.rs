@@ -52,15 +52,15 @@ fn measure_longest_stall(simulation: &mut Simulation, epoch: u64) -> Duration {
     longest
 }
 
-/// The member stays unready, since it gets no answer to its repair either.
+/// R7 gives the refresh of log 12 about 20 phase windows, which is 4 s. The member gets no answer to its repair.
 #[test]
-fn refresh_that_cannot_end_defers_no_carry_over() {
+fn refresh_that_cannot_end_defers_a_carry_over_only_for_a_limited_time_and_an_unready_member() {
     let stalls = [start_short_epochs(), lose_disk_in_short_epochs()].map(|mut simulation| {
         simulation
             .set_message_filter(|envelope| !is_activate_candidate(envelope) && !is_repair_message(envelope));
         measure_longest_stall(&mut simulation, 14).as_millis()
     });
-    assert!(stalls.iter().all(|stall| *stall < 2000), "the stalls are {stalls:?} ms");
+    assert!(stalls[0] < 2000 && (2000..5000).contains(&stalls[1]), "the stalls are {stalls:?} ms");
 }
 
 #[test]
@@ -72,6 +72,33 @@ fn refresh_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony() 
     let limit = Duration::from_secs(2);
     assert!(control_stall <= limit, "control_stall is {control_stall:?}");
     assert!(stall <= limit, "P6: finality paused for {stall:?}");
+}
+
+/// Returns a cluster with short epochs, in which a second member has lost its disk, which S20 does not let a repair return.
+fn lose_second_disk_in_short_epochs() -> Simulation {
+    let mut simulation = start_short_epochs();
+    simulation.wipe_disk(0);
+    simulation.start_node(0);
+    assert!(simulation.run_until(TIMEOUT, |simulation| is_ready(simulation, 0)));
+    assert_eq!(simulation.get_counter("refreshes"), 0);
+    simulation.wipe_disk(MEMBER);
+    simulation.start_node(MEMBER);
+    simulation
+}
+
+#[test]
+fn share_beyond_f_losses_is_replaced_in_epochs_that_are_shorter_than_a_ceremony() {
+    assert!(lose_second_disk_in_short_epochs().run_until(Duration::from_secs(20), has_share));
+}
+
+/// Expected to fail: a CarryOver would abandon the refresh that replaces the lost share, so R7 defers it.
+#[test]
+#[should_panic(expected = "P6: finality paused")]
+fn loss_beyond_f_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony() {
+    let mut simulation = lose_second_disk_in_short_epochs();
+    simulation.parameters.max_latency = Duration::from_millis(250);
+    let stall = measure_longest_stall(&mut simulation, 50);
+    assert!(stall <= Duration::from_secs(2), "P6: finality paused for {stall:?}");
 }
 
 /// The members of an earlier build would not end the refresh either.

@@ -525,7 +525,12 @@ impl Certifier {
     fn advance_log_head(&mut self, context: &mut Context, replica: &mut Replica) {
         let (id, next_height) =
             (InstanceId::Entry(replica.get_log().get_head()), replica.get_ledger().get_final_height() + 1);
-        let candidates = list_entry_candidates(replica.get_log(), replica.get_schedule(), next_height);
+        let candidates = list_entry_candidates(
+            replica.get_log(),
+            replica.get_schedule(),
+            next_height,
+            replica.get_preferences().is_carry_over_deferred,
+        );
         let Some(committee) = &find_active_committee(replica, &id, &candidates) else { return };
         let instance = Instance {
             id,

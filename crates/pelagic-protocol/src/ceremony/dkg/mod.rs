@@ -142,6 +142,7 @@ impl Ceremonies {
             CeremonyMessage::RepairAnswer { request_id, answer } => {
                 self.repairs.handle_answer(context, sender, request_id, answer);
             }
+            CeremonyMessage::RepairRefusal { root } => self.repairs.handle_refusal(sender, root),
         }
         Ok(())
     }

@@ -95,6 +95,9 @@ impl RepairServer {
             let root = Some(Bytes(request.root)).filter(|root| signer.get_keys().has_share(root))?;
             let (sharing, request_id) =
                 (objects.request_sharing(context, root)?, Bytes(request.compute_id()));
+            if !signer.get_keys().has_named_key(&sharing) {
+                context.send_message([peer], CeremonyMessage::RepairRefusal { root });
+            }
             Some((peer, request_id, signer.create_repair_helper(log.get_epochs(), &sharing, request)?, query))
         });
         let batch = Vec::from_iter(allowed.take(MAX_BATCH_SIZE));

@@ -38,7 +38,8 @@ struct ShareRepair {
     starts_at: Duration,
     /// By member index, how many rounds have timed out without its answer.
     timeout_counts: BTreeMap<u16, u32>,
-    offenders: BTreeSet<u16>,
+    /// The offenders, and the members that have refused.
+    excluded: BTreeSet<u16>,
     stage: Stage,
 }
 
@@ -126,6 +127,18 @@ impl ShareRepairs {
         }
     }
 
+    /// Continues the repair of `root` without `sender`, which holds no key that lets it help (S20).
+    pub fn handle_refusal(&mut self, sender: PeerId, root: Hash) {
+        let Some(repair) = self.0.get_mut(&root) else { return };
+        let Some(helper) = repair.committee.find_index(&sender) else { return };
+        repair.excluded.insert(helper);
+        if let Stage::Querying(round) = &repair.stage
+            && round.iterate_unanswered().any(|(other, _)| other == helper)
+        {
+            repair.stage = Stage::Selecting;
+        }
+    }
+
     /// Continues the request of `receiver` with the `queries` that its evaluation has yielded.
     pub fn handle_queries(
         &mut self,
@@ -142,7 +155,7 @@ impl ShareRepairs {
     pub fn handle_offenders(&mut self, context: &mut Context, root: Hash, offenders: Vec<u16>) {
         let Some(repair) = self.0.get_mut(&root) else { return };
         for offender in offenders {
-            repair.offenders.insert(offender);
+            repair.excluded.insert(offender);
             context.report_misbehavior(repair.committee.get_peer(offender), Misbehavior::InvalidRepairAnswer);
         }
         repair.stage = Stage::Selecting;
@@ -155,7 +168,7 @@ impl ShareRepair {
             committee,
             starts_at,
             timeout_counts: BTreeMap::new(),
-            offenders: BTreeSet::new(),
+            excluded: BTreeSet::new(),
             stage: Stage::Selecting,
         }
     }
@@ -215,7 +228,7 @@ impl ShareRepair {
         let mut helpers: Vec<u16> = claims
             .filter(|(_, inventory)| inventory.sharings.contains(&root))
             .filter_map(|(peer, _)| self.committee.find_index(&peer))
-            .filter(|index| *index != own_index && !self.offenders.contains(index))
+            .filter(|index| *index != own_index && !self.excluded.contains(index))
             .collect();
         helpers.sort_by_key(|index| (self.timeout_counts.get(index), index.wrapping_sub(own_index)));
         helpers.truncate(self.committee.get_quorum());

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use pelagic_dkg::ShareSources;
 use pelagic_safety::{RecoveryPoll, SecretName, Signer};
 use pelagic_types::bytes::Hash;
-use pelagic_types::entry::compute_ceremony_hash;
+use pelagic_types::entry::{OpenVersion, ReceiverKey, compute_ceremony_hash};
 use pelagic_types::object::Object;
 use pelagic_types::report::CeremonyKind;
 use pelagic_types::sharing_with_open::SharingWithOpen;
@@ -34,8 +34,8 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    /// Returns whether this validator cannot derive its share of `root`. That stays so after a repair, so that a refresh
-    /// still supersedes the copy on the lost disk.
+    /// Returns whether this validator cannot derive its share of `root`. That stays so after a repair and a restart, so that
+    /// a refresh still supersedes the copy on the lost disk.
     pub fn is_unobtainable(&self, root: &Hash) -> bool {
         self.derivations.get(root) == Some(&Derivation::Impossible)
     }
@@ -90,6 +90,9 @@ impl Shares {
                 }
                 self.is_deriving |= !self.is_unobtainable(&root);
             }
+            if own_index.is_some_and(|receiver| is_repaired(signer, &sharing, receiver)) {
+                self.derivations.insert(root, Derivation::Impossible);
+            }
             sharings.push(sharing);
         }
         self.is_deriving |= sharings.len() < live.len();
@@ -106,6 +109,14 @@ impl Shares {
         }
         sharings.iter().any(|sharing| sharing.get_ceremony() >= log.get_head())
     }
+}
+
+/// Returns whether this validator holds its share of `sharing`, but not the key that it has registered as `receiver`.
+fn is_repaired(signer: &Signer, sharing: &SharingWithOpen, receiver: u16) -> bool {
+    let open = sharing.get_open().filter(|open| open.header.version == OpenVersion::V3);
+    matches!(open.and_then(|open| open.keys.get(usize::from(receiver))), Some(ReceiverKey::Fresh(_)))
+        && signer.get_keys().has_share(&sharing.get_root())
+        && !signer.get_keys().has_named_key(sharing)
 }
 
 /// Starts the job that derives the share of `receiver`. Returns `None` while its bundles are being fetched, and

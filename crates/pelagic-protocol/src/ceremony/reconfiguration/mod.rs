@@ -22,7 +22,7 @@ pub(crate) use log::{ControlLog, LogWritten};
 pub(crate) use log_repair::lacks_seal;
 pub(crate) use rank::compute_endorsement_delay;
 pub(crate) use schedule::{
-    OpenPlan, SharingAge, can_refresh_soon, find_upcoming_handoff, is_registration_open,
+    OpenPlan, SharingAge, can_refresh_soon, find_upcoming_handoff, is_overdue, is_registration_open,
     is_registration_scheduled, list_entry_candidates, poll_open_plan,
 };
 pub(crate) use scrub::{Damage, Scrubber};

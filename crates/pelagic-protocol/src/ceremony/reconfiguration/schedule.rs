@@ -51,7 +51,7 @@ impl SharingAge {
 }
 
 /// Returns whether the sharing of `ceremony` is overdue in `log`.
-fn is_overdue(ceremony: CeremonyId, log: ControlLogId) -> bool {
+pub(crate) fn is_overdue(ceremony: CeremonyId, log: ControlLogId) -> bool {
     let age = log.0.saturating_sub(ceremony.log.0);
     age > 0 && age.is_multiple_of(OVERDUE_LOG_COUNT)
 }
@@ -82,11 +82,13 @@ impl OpenPlan {
     }
 }
 
-/// Returns the endorsed entries of the head, which are preferred, and a CarryOver from its deadline.
+/// Returns the endorsed entries of the head, which are preferred, and a CarryOver from its deadline unless
+/// it `is_deferred` (R7).
 pub(crate) fn list_entry_candidates(
     log: &ControlLog,
     schedule: &Schedule,
     next_height: Height,
+    is_deferred: bool,
 ) -> Vec<Value> {
     let endorsed =
         log.get_endorsements().unwrap_or_default().iter().filter_map(|quorum| match quorum.statement {
@@ -95,7 +97,7 @@ pub(crate) fn list_entry_candidates(
         });
     let deadlines = log.get_head().log.get_epoch().map(|epoch| schedule.compute_deadlines(epoch));
     let carry_over = deadlines
-        .is_some_and(|deadlines| next_height >= deadlines.carry_over)
+        .is_some_and(|deadlines| next_height >= deadlines.carry_over && !is_deferred)
         .then(|| Value::from_entry(Entry::CarryOver.compute_hash()));
     endorsed.chain(carry_over).collect()
 }
@@ -237,7 +239,7 @@ mod tests {
         let mut find_due_entries = |log: &ControlLog, height| {
             let kind = poll_open_plan(&mut context, log, Height(height), SharingAge::Current, Duration::ZERO)
                 .map(|plan| plan.header.kind);
-            (kind, list_entry_candidates(log, &fixture.genesis.schedule, Height(height)).len())
+            (kind, list_entry_candidates(log, &fixture.genesis.schedule, Height(height), false).len())
         };
         let (refresh, handoff) = ((Some(CeremonyKind::Refresh), 0), (Some(CeremonyKind::Handoff), 0));
         assert_eq!([1, 2].map(|height| find_due_entries(&log, height)), [refresh, (None, 0)]);
