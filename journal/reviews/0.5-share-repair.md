@@ -1,0 +1,52 @@
+# Review of the repair of a share
+
+A model's review, and no audit. It covers [the repair](../design/share-repair.md) (K13, S20) from c2e27e87 to bfe2a4a0. The same model then wrote the fixes below, which nobody else has tested.
+
+**Verdict.** The change should stay, but only with its [bound](../bugs/new-discarded-disks-hold-a-quorum.md).
+
+## Finds
+
+| find | shown by | state |
+| --- | --- | --- |
+| Disks that are replaced in turn hold `q` shares of one sharing | processes, twice; not before the lead, nor without the repair | fixed |
+| A repaired member that restarts asks for no refresh | processes, twice; not without the restart | fixed |
+| [Answers had no limit](../bugs/new-unpaced-repair-answers.md) | the simulator | fixed |
+| Each answer restarts the timeout, so dishonest helpers that answer late in turn delay a repair for hours | reading | open; the member then awaits the next epoch, as it did before |
+| A holder of `q` identities gets the secret with unchanged programs, and helpers log nothing | reading | open. It always could, by deciding an Open with its own keys. N9 is true only of an attacker that reads those files. |
+
+## Cryptography, by reading
+
+| question | verdict |
+| --- | --- |
+| Adaptive requests and helper sets | Every mask is a hash of the root, receiver, helpers and ephemeral key. A repeated request repeats its answer; any other has independent masks. Correct summands disclose only their sum. |
+| Static Diffie-Hellman keys | One is disclosed only for a wrong point that the other share has signed, so its holder knows it already. Schnorr challenges and nonces include the key, so related shares yield no forgery. |
+| One share as BLS, Schnorr and Diffie-Hellman key | The domains differ. A share multiplies only hashed points, public shares and a key with a proof of possession, and the last product leaves only through HKDF. |
+| Points | The ephemeral key and a disclosure are checked for the subgroup and the identity. Commitments may have torsion, but disputes compare bytes, and equal ones cancel. A public share at infinity changes no other mask. |
+| Recorded traffic and old identity files | They remove no mask: that needs the ephemeral key or a share. |
+| Time and memory | Secret operands use the constant-time routines, and masks and keys are zeroized. A queued job holds a share until it has run, as a dealing's does. Nothing was measured. |
+| Panics | Each index and length from a peer is checked first. The audit's `expect` follows from the checks before it. |
+| Signing twice or early | A request needs an ended recovery and a floor. S15 and S17 do not depend on a share's origin. |
+
+## Changed tests and models
+
+| change | verdict |
+| --- | --- |
+| Two expected failures became ordinary tests | Stricter. |
+| A fourth loss is repaired at once | As strict: it still bounds the refresh from both sides. |
+| A refresh that cannot end defers nothing | Was stricter; the original is back with the deferral. |
+| Recoverability excuses no repaired member; recovery has empty disks; retirement has repairs | Stricter. No model counts discarded disks, so none could show the first find. |
+| The scenario of repairs in two epochs became one of one epoch | Weaker, but new itself; the simulator covers both. |
+| Unchanged tests of refreshes | **Weaker:** a repair satisfied them. Six now require the refresh. The rest of R7 had no test, and has one. |
+| The test that no mask recurs | **Too weak:** all seven tests passed with the helpers omitted from the masks, which discloses shares. A new one reuses the ephemeral key, and fails then. |
+
+## On processes
+
+Before the bound, all of these passed:
+
+- 123 epochs with 4 to 13 members, resizing, and up to `f` losses before, in and after the lead and at the boundary. Receivers and helpers were killed, paused and cut off after a request, and each repaired member then completed an exact quorum.
+  Two runs had round trips of 60 ms; in the others, a repair often ended before its fault.
+- 54 losses with forks; among 7 and 13 members, `f - 1` forged summands and voted twice. No evidence named a correct member.
+- A copied identity beside its original: it exits with 4, without a share.
+- Four losses in epochs shorter than a ceremony.
+
+Not tried: over 13 members, a wiped returner beside lagging members, wrapping keys, and a sharing of an earlier release.
