@@ -49,4 +49,7 @@ Before the bound, all of these passed:
 - A copied identity beside its original: it exits with 4, without a share.
 - Four losses in epochs shorter than a ceremony.
 
+With the bound, both scripts of the finds pass, and so do the short epochs, with pauses of up to 1.5 s. One random run passed 13 epochs. The other stopped in its fifth at the bound: `f` members had been repaired in that sharing,
+the handoff had superseded their refresh after 1.6 s, and `f` more lost their disks. 1,000 seeds of `disk-losses` and 2,000 mixed ones pass.
+
 Not tried: over 13 members, a wiped returner beside lagging members, wrapping keys, and a sharing of an earlier release.
