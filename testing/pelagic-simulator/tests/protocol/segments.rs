@@ -201,16 +201,25 @@ fn create_sealed_variants() -> (Simulation, u64) {
     (30..=300).step_by(15).find_map(find_variants).expect("no run has left different variants")
 }
 
-/// Waits for the repair of `height` on node `index`, and offers it the other nodes' variants meanwhile.
-fn wait_for_repair(simulation: &mut Simulation, index: usize, height: u64, expected: Option<Certificate>) {
+/// Waits until node `index` has `height` again, and offers it the other nodes' variants but `original` meanwhile.
+fn wait_for_any_variant(
+    simulation: &mut Simulation,
+    index: usize,
+    height: u64,
+    original: &Option<Certificate>,
+) {
     let offers = Vec::from_iter((0..3).filter_map(|other| simulation.nodes[other].read_certificate(height)));
     while simulation.nodes[index].read_certificate(height).is_none() {
         assert!(simulation.now < Duration::from_secs(3600), "node {index} lacks height {height}");
-        for offer in offers.iter().filter(|offer| Some(*offer) != expected.as_ref()) {
+        for offer in offers.iter().filter(|offer| Some(*offer) != original.as_ref()) {
             simulation.deliver_input(index, Input::FinalCertificate(offer.encode()));
         }
         simulation.advance_time(Duration::from_millis(1));
     }
+}
+
+fn wait_for_repair(simulation: &mut Simulation, index: usize, height: u64, expected: Option<Certificate>) {
+    wait_for_any_variant(simulation, index, height, &expected);
     let actual = simulation.nodes[index].read_certificate(height);
     assert!(actual == expected, "node {index} has changed the bytes of height {height}");
 }
@@ -242,6 +251,46 @@ fn repair_of_one_sealed_record_requests_no_whole_chunk() {
     let is_whole_chunk =
         |message: &Message| matches!(message, Message::Request(Request::Chunk { fingerprints: None, .. }));
     assert!(!traffic.take().iter().any(|(_, message)| is_whole_chunk(message)));
+}
+
+/// The repair may store a substitute, which `pelagic-history` withholds from immutable URLs.
+#[test]
+fn sealed_record_is_repaired_while_every_peer_has_a_hole_in_its_chunk() {
+    let (mut simulation, height) = create_sealed_variants();
+    // A reviewer would still serve the chunk from memory.
+    for index in 0..4 {
+        simulation.crash_node(index);
+        simulation.start_node(index);
+    }
+    let last_height = height.next_multiple_of(HANDOFF_HEIGHT);
+    let other_heights =
+        Vec::from_iter((last_height + 1 - HANDOFF_HEIGHT..last_height).filter(|other| *other != height));
+    for index in 0..3 {
+        simulation.advance_time(Duration::from_secs(60));
+        let original = simulation.nodes[index].read_certificate(height);
+        simulation.corrupt_history_record(index, height);
+        for peer in (0..4).filter(|peer| *peer != index) {
+            simulation.corrupt_history_record(peer, other_heights[peer]);
+        }
+        wait_for_any_variant(&mut simulation, index, height, &original);
+    }
+}
+
+/// This repair may store a substitute too.
+#[test]
+fn start_without_the_highest_records_repairs_a_sealed_one() {
+    let (mut simulation, height) = create_sealed_variants();
+    // The journal still has the last certificates, and a member may get its own variant first.
+    let last_height = height.next_multiple_of(HANDOFF_HEIGHT) + HANDOFF_HEIGHT / 2;
+    stop_chain_at(&mut simulation, last_height);
+    for index in 0..3 {
+        let original = simulation.nodes[index].read_certificate(height);
+        simulation.crash_node_with_loss(index, &[]);
+        (height..=last_height).for_each(|height| simulation.corrupt_history_record(index, height));
+        simulation.start_node(index);
+        wait_for_any_variant(&mut simulation, index, height, &original);
+        simulation.advance_time(Duration::from_secs(5));
+    }
 }
 
 #[test]
