@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pelagic_simulator::overload::{measure_backlog, start_chain};
-use pelagic_simulator::{LATENCY_LIMIT, Parameters, Simulation};
+use pelagic_simulator::{Geography, LATENCY_LIMIT, Parameters, Simulation};
 
 fn start_exact_quorum(parameters: Parameters) -> Simulation {
     let committee_size = parameters.committee_size;
@@ -120,4 +120,29 @@ fn saturation_ends_on_lossy_links_after_its_queue_has_drained() {
     let is_drained = simulation.run_until(timeout, |simulation| measure_lag(simulation) <= LATENCY_LIMIT / 2);
     println!("the lag is {:?} after {:?}", measure_lag(&simulation), simulation.now - started_at);
     assert!(is_drained, "P6: finality is {:?} behind after {timeout:?}", measure_lag(&simulation));
+}
+
+/// The quorum consists of 14 European members and 3 distant ones. The chain starts with the round trips of `first_geography`.
+fn assert_drains_beside_distant_members(seed: u64, first_geography: Geography) {
+    let mut simulation = start_chain(Parameters {
+        geography: first_geography,
+        ..Parameters::new_with_round_interval(seed, 25, 50)
+    });
+    (0..3).chain(17..22).for_each(|index| simulation.crash_node(index));
+    simulation.parameters.get_hardware().loss_probability = 0.02;
+    simulation.advance_time(Duration::from_secs(3));
+    simulation.parameters.geography = Geography::EightSites;
+    assert_burst_drains(&mut simulation, 160, Duration::from_secs(10));
+}
+
+#[test]
+fn burst_drains_beside_distant_members() {
+    assert_drains_beside_distant_members(0, Geography::EightSites);
+}
+
+/// Expected to fail: "A longer route to a few members" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "P6: ")]
+fn burst_drains_after_the_route_to_a_few_members_has_changed() {
+    (0..16).for_each(|seed| assert_drains_beside_distant_members(seed, Geography::OneSite));
 }
