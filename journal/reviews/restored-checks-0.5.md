@@ -1,7 +1,7 @@
 # The loosened checks, restored
 
 Each original was run on other seeds, with `measure-failure-rates` in the model build, unless stated. The model's tickets differ from the real ones, so two originals that passed there failed in the real build.
-No second reviewer has checked the replacements.
+A second reviewer has [checked the replacements](0.5-load-control.md).
 
 ## Changed since 68e770c7
 
