@@ -18,6 +18,7 @@ Each was written before its cluster started.
 11. **Is the main job's p99 really worse than that of 0.4.0, and do slower downloads or a slower allocator decay lower it?** Four deployments, each with the four variants in another order.
 12. **Do log entries with one source per member, and the earlier end of a saturation, keep the fault scenarios passing at 400?** Three deployments.
 13. **How long do 133 repairs take at 400 members, in a handoff and after its seal, and do they delay heights?** Two deployments.
+14. **Do the new ends of a saturation hold at 1,000 members, where the last change collapsed, and in the main job?** Two deployments.
 
 ## Method
 
