@@ -36,6 +36,8 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The reaction to a lag](design/retry-budget.md)
 - [The peak beside a slow host](design/slow-host-peak.md)
 - [The overload seeds that still fail](design/overload-seeds-at-75-percent.md)
+- [Why a timeout grows in a lag](design/timeouts-in-a-lag.md)
+- [A chain node that awaits each reply, on a slow disk](design/replies-on-slow-disks.md)
 - [Forks with the targets of any other height](design/narrow-forks.md)
 - [The tail with all members present](design/healthy-tail.md)
 - [The wake-ups of a height, and the cost of a late one](design/wake-ups-of-a-height.md)
@@ -257,3 +259,10 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the speed changes to ceremonies, pacing, seals and downloads](reviews/0.5-speed-ceremonies.md)
 - [Review of the transport's and the runtime's speed changes](reviews/0.5-speed-transport.md)
 - [Review of the tests that changed since 68e770c7](reviews/0.5-speed-tests.md)
+- [The loosened checks, restored](reviews/restored-checks-0.5.md)
+- [Promise check of 0.5](reviews/promise-check-0.5.md)
+- [Review of six fixes of the Ethereum connectors](reviews/0.5-connectors.md)
+- [Review of the storage fixes](reviews/0.5-storage-fixes.md)
+- [Review of the repair of a share](reviews/0.5-share-repair.md)
+- [Review of late fixes of upgrades, the margin, repairs and migration](reviews/0.5-membership-fixes.md)
+- [Review of agreement, load control and the changed fault tests](reviews/0.5-load-control.md)

@@ -19,6 +19,7 @@ Each was written before its cluster started.
 12. **Do log entries with one source per member, and the earlier end of a saturation, keep the fault scenarios passing at 400?** Three deployments.
 13. **How long do 133 repairs take at 400 members, in a handoff and after its seal, and do they delay heights?** Two deployments.
 14. **Do the new ends of a saturation hold at 1,000 members, where the last change collapsed, and in the main job?** Two deployments.
+15. **Do 133 repairs still pass with their bound?** One deployment.
 
 ## Method
 
@@ -102,6 +103,13 @@ One run each, on hosts of 8 cores. For the four untraced runs of 312f78d4 that [
 | the same | 312f78d4 | 498 / 1,584 / 2,334 | 438 s; endorsements at 353 / 404 / 460 s |
 
 The last had no peak at the last endorsements. Its slowest 1% spent 1,288 of 1,605 ms in transit.
+
+### On 22fb766a
+
+Some of these hosts lacked AVX-512. The main job took 406 / 997 / 1,360 and 396 / 581 / 664, with handoffs of 100 and 84 s. `all-present` took 344 / 464 / 633 on hosts of 4 cores.
+
+1,000 members, traced, took 632 / 6,995 / 8,765, and the handoff 432 s. Three windows had a p99 of 2.0 to 2.8 s. The last one had 8.7 s: at the epoch's end, one host's stolen time rose from 9 to 64%,
+while the seal and its streams added about 0.6 cores on each host. That host's members then took 3 to 4.6 s to vote. The run ended 20 s later and 5 s behind, so it does not show whether that backlog drains.
 
 ## The fault scenarios
 
