@@ -18,10 +18,12 @@ fed11832 and f0c24c2a were only read, and ran in these ceremonies.
 | They die, with round trips of 225 ms and epochs of 3 s | 3 of 601 heights exceed 2 s, at most 2.2 s, in two runs | none; 1.9 s |
 | One site with 10 to 22% loss, where the delay of a near repair could feed its own average | medians of 0.10 to 0.55 s; at most 1.3 s | 0.10 to 0.38 s; 5.6 s |
 | A third of 40 or 49 restarts after 45 or 60 s without a quorum, across a lead | the first height after 2.1 to 3.4 s; drained in 5 to 8 s | not run |
+| The same with 100 members on five cores, including 33 starts | 4.2 and 5.5 s; drained in 9 and 15 s | not run |
+| The scripts of the backlogs at short rounds, of a brief loss and of a returning member | all four pass | not run |
 | 19 episodes of random faults beside dishonest members | each recovered within 14 s | not run |
 
 **A cost of 930b34aa:** a log entry whose collectors have failed waits for its retry timer, about 0.5 s more. Only a boundary within a second of its CarryOver shows that.
-A first height that waited 8 s for its partial signatures at 400 members did not repeat at these sizes.
+A first height that waited 8 s for its partial signatures at 400 members did not repeat at these sizes, and is untraced.
 
 ## The simulator's tests and the scenarios
 
