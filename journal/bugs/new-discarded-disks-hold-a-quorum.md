@@ -14,7 +14,7 @@ so its discarded share stayed valid for the next epoch.
 | **A member helps only while it holds the fresh key that the sharing's Open names** | Chosen. S10 keeps that key as long as the share, and a lost disk takes it along. |
 
 **The bound.** The repaired member that lost its disk last has needed `q` helpers. No other repaired member and no unregistered receiver was among them, so those groups together are at most `f`. With the `f` faulty members, discarded disks and
-identity files hold at most `2 f` shares, as before. The design models still allow every repair, which covers this rule's runs; they do not count discarded disks. A member with a share and without its registered key also asks for the refresh.
+identity files hold at most `2 f` shares, as before, [apart from lagging members](new-lagging-disk-completes-a-quorum.md). The design models still allow every repair, which covers this rule's runs; they do not count discarded disks. A member with a share and without its registered key also asks for the refresh.
 
 That concerns an attacker that reads files. One that *uses* `q` identities on the network gets the secret through repairs, and always could by deciding an Open with keys of its own. No count at the helpers stops it, since it plays each helper whose share it knows.
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dishonest::Behavior;
 use pelagic_dkg::{Repair, RepairQuery};
+use pelagic_protocol::types::bytes::Hash;
 use pelagic_protocol::types::message::{CeremonyMessage, Message};
 use pelagic_protocol::{CeremonyKind, SecretName};
 use pelagic_simulator::{DiskLoss, Parameters, Role, Simulation};
@@ -41,9 +42,17 @@ fn start_sealed_chain(committee_size: usize) -> Simulation {
     simulation
 }
 
+/// Returns the root of each sharing of which the disk of node `index` holds a share.
+fn list_sharings(simulation: &Simulation, index: usize) -> Vec<Hash> {
+    let parse_root = |name: &String| match SecretName::parse_name(name)? {
+        SecretName::Share { root, .. } => Some(root),
+        _ => None,
+    };
+    list_secrets(simulation, index).iter().filter_map(parse_root).collect()
+}
+
 fn count_shares(simulation: &Simulation, index: usize) -> usize {
-    let names = list_secrets(simulation, index);
-    names.iter().filter(|name| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }))).count()
+    list_sharings(simulation, index).len()
 }
 
 fn replace_disks(simulation: &mut Simulation, indices: &[usize]) {
@@ -118,6 +127,28 @@ fn at_most_f_members_of_a_sharing_are_repaired() {
 #[should_panic(expected = "member 2 has no share")]
 fn member_beyond_f_losses_after_the_seal_has_a_share_within_a_minute() {
     assert!(count_shares(&lose_more_than_f_disks(), 2) > 0, "member 2 has no share");
+}
+
+/// Expected to fail: S20 does not count the disk of a member that has missed the end of a sharing.
+#[test]
+#[should_panic(expected = "3 of 4 discarded disks hold a share of one sharing")]
+fn discarded_disks_hold_no_quorum_of_shares_with_that_of_a_lagging_member() {
+    let mut simulation = start_sealed_chain(4);
+    let (repaired, refreshed, lagging) = (0, 1, 2);
+    let mut discarded = list_sharings(&simulation, repaired);
+    replace_disks(&mut simulation, &[repaired]);
+    assert_ready_in_time(&mut simulation, &[repaired]);
+    discarded.extend(list_sharings(&simulation, refreshed));
+    replace_disks(&mut simulation, &[refreshed]);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_shares(simulation, refreshed) > 0));
+    simulation
+        .set_message_filter(move |envelope| envelope.sender != lagging && envelope.recipient != lagging);
+    assert!(simulation.run_until(TIMEOUT, |simulation| is_ready(simulation, refreshed)));
+    discarded.extend(list_sharings(&simulation, lagging));
+    for root in &discarded {
+        let disk_count = discarded.iter().filter(|other| *other == root).count();
+        assert!(disk_count < 3, "{disk_count} of 4 discarded disks hold a share of one sharing");
+    }
 }
 
 #[test]
