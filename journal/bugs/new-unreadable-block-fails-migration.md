@@ -6,7 +6,7 @@
 
 **Cause.** Only the secrets were read before the fence, and any read error ended the stream.
 
-**Fix.** An unreadable block in `blobs/` or `history/` is sent as zeros, with a warning. A running validator counts it as corrupt too, and fetches it from its peers.
+**Fix.** An unreadable block in `history/`, or in a blob [that peers have](new-migration-erases-unreadable-evidence.md), is sent as zeros, with a warning. A running validator counts it as corrupt too, and fetches it from its peers.
 Every other file is read before the fence, so its error leaves the validator running.
 
 | other option | why not |

@@ -26,6 +26,8 @@ use crate::{BlobDirectory, HISTORY_DIRECTORY, Owner, RecordLocation, StorageErro
 const TRANSFER_FILE: &str = "transfer-v1.json";
 /// Far above the size of each file in `secrets/`. A longer one fails the verification.
 const MAX_SECRET_SIZE: u64 = 1 << 20;
+/// The blobs that peers store too, and serve. Any other one, such as evidence or a transcript, may be the only copy.
+const REPLICATED_BLOB_PREFIXES: [&str; 4] = ["committee-", "entry-", "log-", "sharing-"];
 const READ_SIZE: usize = 256 * BLOCK_SIZE;
 
 /// The content of [`TRANSFER_FILE`]. Version 0.4.0 writes only `transfer_id`.
@@ -66,7 +68,10 @@ fn list_sent_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
 
 /// Returns whether a validator fetches the corrupt parts of the file `name` from its peers, or does without them.
 fn is_replaceable(name: &Path) -> bool {
-    name.starts_with("blobs") || name.starts_with(HISTORY_DIRECTORY)
+    let file_name = name.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with(HISTORY_DIRECTORY)
+        || name.starts_with("blobs")
+            && REPLICATED_BLOB_PREFIXES.iter().any(|prefix| file_name.starts_with(prefix))
 }
 
 /// Hashes the size of a file and its blocks that are not all zeros, since two file systems may differ in its holes.

@@ -435,10 +435,18 @@ fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_
         ]);
         command.env("LD_PRELOAD", &library).output().unwrap()
     };
-    fs::write(directory.join("rosters/9"), "BAD-SECTOR").unwrap();
-    assert_failure(&run_on_bad_disk(&network), "rosters/9");
-    assert!(!directory.join("fence.json").exists());
-    fs::remove_file(directory.join("rosters/9")).unwrap();
+    for name in [
+        "rosters/9",
+        "blobs/transcript-000000000009-0000",
+        "blobs/archive-000000000009-0000",
+        "blobs/offense-000000000007-0003-vote",
+        "blobs/conflict-3",
+    ] {
+        fs::write(directory.join(name), "BAD-SECTOR").unwrap();
+        assert_failure(&run_on_bad_disk(&network), name);
+        assert!(!directory.join("fence.json").exists(), "{name}");
+        fs::remove_file(directory.join(name)).unwrap();
+    }
 
     let mut paths = list_data_files(&directory).unwrap();
     paths.retain(|path| {
