@@ -291,3 +291,35 @@ fn repair_of_the_running_epoch_takes_any_variant() {
     let records = [chain.sign_height(50), chain.sign_variant(50)];
     assert_eq!(count_unchanged(&open_with_substitute(directory.path(), &chain, records, |_| {})), 101);
 }
+
+/// Opens a history in which a repair has replaced a variant of height 50, which no seal lists.
+fn open_with_lost_variant(directory: &Path, chain: &TestChain) -> History {
+    open_with_substitute(directory, chain, [chain.sign_variant(50), chain.sign_height(50)], |_| {})
+}
+
+/// Asserts that the `immutable` URL of height 50 has its first variant, or is withheld.
+fn assert_unchanged_bytes(history: &History, chain: &TestChain) {
+    let expected = chain.sign_variant(50).encode();
+    let visit = |record: &[u8]| assert!(record == expected, "height 50 has changed its bytes");
+    history.visit_unchanged_range(50, 1, visit).unwrap();
+}
+
+/// Expected to fail: "A repair can change the variant of an unsealed height" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "has changed its bytes")]
+fn repaired_height_of_the_running_epoch_keeps_its_bytes() {
+    let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(200), tempfile::tempdir().unwrap());
+    assert_unchanged_bytes(&open_with_lost_variant(directory.path(), &chain), &chain);
+}
+
+/// Expected to fail: the same known issue.
+#[test]
+#[should_panic(expected = "has changed its bytes")]
+fn height_that_is_repaired_before_its_seal_keeps_its_bytes() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    let (history, sealed) = (open_with_lost_variant(directory.path(), &chain), chain.sign_range(1..=100));
+    assert_eq!(count_unchanged(&history), 49);
+    adopt_seal(&history, &chain.seal_certificates(&sealed), &sealed);
+    history.reread_missing_records().unwrap();
+    assert_unchanged_bytes(&history, &chain);
+}
