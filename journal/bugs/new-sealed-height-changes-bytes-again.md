@@ -30,5 +30,6 @@ Streams, `latest` and peers get the substitute. It is replaced once the file of 
 
 **Tests.** `immutable_urls_answer_503_for_a_sealed_height_that_a_repair_has_changed`, `substitute_is_withheld_across_restarts_until_the_seal_supplies_its_original` and `stored_variant_replaces_a_substitute_without_any_peer`.
 They replace the simulator's two expected failures, which compared the records of a model disk that has neither digests nor a client API.
+Those supply the seal by hand, and the simulator's successors accept any variant. So `validator_withholds_a_substitute_until_its_peers_have_supplied_the_original` covers the download from peers, on four processes. It fails if `restore_originals` is disabled.
 
 On seven processes, a validator started without its seals and its highest records. The earlier build served other bytes at its first such start. This one answered 503 or the same bytes in 8 of 8, and the same bytes within 1.1 s.

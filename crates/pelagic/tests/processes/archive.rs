@@ -1,7 +1,9 @@
 //! Seals on real validators, and `pelagic history`.
 
+use pelagic_certificate::{Certificate, CertificateBody};
 use serde_json::{Value, json};
 
+use crate::forks::sign_with_shares;
 use crate::support::network::{EPOCH_LENGTH, Network};
 use crate::support::node::fetch_json;
 use crate::support::{TIMEOUT, wait_until};
@@ -11,6 +13,12 @@ const EPOCH_COUNT: u64 = 3;
 /// Returns a network whose members have sealed [`EPOCH_COUNT`] epochs, and its final height.
 fn create_sealed_network() -> (Network, u64) {
     let network = Network::start(4);
+    let final_height = seal_epochs(&network);
+    (network, final_height)
+}
+
+/// Waits until the members have sealed [`EPOCH_COUNT`] epochs, and returns the final height.
+fn seal_epochs(network: &Network) -> u64 {
     let final_height = EPOCH_COUNT * EPOCH_LENGTH + 1;
     (1..=final_height).for_each(|height| network.finalize_height(height));
     for node in network.iterate_running_nodes() {
@@ -18,7 +26,7 @@ fn create_sealed_network() -> (Network, u64) {
             status["unsealed_segment_count"] == 0 && status["archive_margin"] == 1
         });
     }
-    (network, final_height)
+    final_height
 }
 
 fn fetch_index(network: &Network, index: usize) -> Option<Value> {
@@ -111,4 +119,42 @@ fn history_source_restores_an_epoch_that_every_validator_has_lost() {
         (fetch_index(&network, 3)?["sealed"] == json!([[0, EPOCH_COUNT - 1]])).then_some(())
     });
     assert_eq!(network.fetch_chain(0, final_height), expected);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn validator_withholds_a_substitute_until_its_peers_have_supplied_the_original() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    let body = Certificate::decode(&network.fetch_chain(0, 1)[0].encoded).unwrap().body;
+    let substitute = sign_with_shares(&network, CertificateBody { view: body.view + 9, ..body });
+    let final_height = seal_epochs(&network);
+    // A file of variants would supply the original without any peer.
+    let index = (0..4)
+        .find(|index| !network.locate_file(*index, "data/history/variants/variants-1").exists())
+        .expect("the seal has the records of its proposer");
+    let expected = network.fetch_chain(index, final_height);
+    network.kill_nodes(0..4);
+
+    let anchor = pelagic_node::files::read_anchor_file(&network.locate_file(index, "anchor.json")).unwrap();
+    let history =
+        pelagic_history::History::open(network.locate_file(index, "data/history"), &anchor).unwrap();
+    history.prune_heights(&[1..=1]).unwrap();
+    history.insert(&[substitute.verify_final(&anchor).unwrap()]).and_then(|()| history.sync()).unwrap();
+    assert_eq!(history.find_substitute(1..=final_height).unwrap(), Some(1));
+    drop(history);
+
+    let url = network.nodes[index].client_url.clone();
+    let fetch_certificate = |height: u64| fetch_json(&format!("{url}/v1/certificates/{height}"));
+    network.start_nodes([index]);
+    wait_until("the scrub has discarded the seal", TIMEOUT, || {
+        fetch_certificate(2)?;
+        (fetch_index(&network, index)?["sealed"] == json!([[1, EPOCH_COUNT - 1]])).then_some(())
+    });
+    assert_eq!(fetch_certificate(1), None);
+
+    network.start_nodes((0..4).filter(|peer| *peer != index));
+    let certificate = wait_until("height 1 is served", TIMEOUT, || fetch_certificate(1));
+    assert_eq!(certificate["encoded"], hex::encode(&expected[0].encoded));
+    assert_eq!(network.fetch_chain(index, final_height), expected);
 }

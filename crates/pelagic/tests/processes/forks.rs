@@ -21,7 +21,7 @@ fn derive_sibling(block: &Block, round: u64) -> Block {
 }
 
 /// Signs `body` with the group secret, which is `3 f(1) - 3 f(2) + f(3)` in a committee of 4.
-fn sign_with_shares(network: &Network, body: CertificateBody) -> Certificate {
+pub fn sign_with_shares(network: &Network, body: CertificateBody) -> Certificate {
     let [first, second, third] = [0, 1, 2].map(|index| {
         let contents = fs::read(&network.list_files(index, "secrets", "share-")[0]).unwrap();
         Scalar::from_bytes(contents.first_chunk().unwrap()).unwrap()
