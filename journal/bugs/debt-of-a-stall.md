@@ -10,5 +10,6 @@
 
 **The wrong guess** was the review's: that slow vote quorums restart the timers. Ignoring an outcome whose source had been replaced gained 0.2 s in two of six seeds, and is not in the product.
 
-**Tests.** `final_height_cancels_the_debt_only_after_a_stall`. `exact_quorums.rs` has both cases as expected failures, and a restart: its reserved height needs view 2 (S17), which takes 1.9 to 2.04 s in three regions.
+**Tests.** `final_height_cancels_the_debt_only_after_a_stall`. With the fix disabled, it fails: the debt outlasts a stall of 6 s. `heights_are_timely_after_a_partition_of_40_seconds` passes either way, and is no test of this fix.
+`exact_quorums.rs` has both cases as expected failures, and a restart: its reserved height needs view 2 (S17), which takes 1.9 to 2.04 s in three regions.
 The end of a 40 s partition takes 0.4 to 0.6 s in the simulator, which has no redials, so the 4 s on processes have no test.

@@ -9,4 +9,4 @@
 
 **Result.** The tester's case drained in 16 and 17 s. With only the fix of the saturation, it was 21 s behind after a minute. With that route from the start, it takes 7 s. A route that changes *and* jitters is still not recognized in a lag.
 
-**Test.** `constant_delay_in_a_lag_is_a_route_unless_it_exceeds_max_round_trip`. The simulator drains this case either way, in 5.5 s instead of 8.6, so it has no test there.
+**Test.** `constant_delay_in_a_lag_is_a_route_unless_it_exceeds_max_round_trip`. With the fix disabled, it fails: no route, instead of 224 ms. The simulator drains this case either way, in 5.5 s instead of 8.6, so it has no test there.

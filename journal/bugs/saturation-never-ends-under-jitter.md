@@ -17,4 +17,4 @@ A saturated member has one collector and no second copies, so random loss then s
 
 The last row takes real queues for routes, so it is not in the product.
 
-**Test.** `saturation_ends_under_jitter_and_loss`.
+**Test.** `saturation_ends_under_jitter_and_loss`. It drains in 8.1 s. With renewal above `R / 2`, it fails, 19.7 s behind after 40 s, with and without the fixes of [the route](longer-route-sustains-lag.md) and [the debt](debt-of-a-stall.md).
