@@ -151,6 +151,24 @@ fn discarded_disks_hold_no_quorum_of_shares_with_that_of_a_lagging_member() {
     }
 }
 
+/// Expected to fail: the original disk has the key that the Open names, and no record of the repair.
+#[test]
+#[should_panic(expected = "2 of 4 members were repaired")]
+fn at_most_f_members_are_repaired_if_one_returns_to_its_original_disk() {
+    let mut simulation = start_sealed_chain(4);
+    let original = simulation.copy_disk(0);
+    replace_disks(&mut simulation, &[0]);
+    assert_ready_in_time(&mut simulation, &[0]);
+    simulation.crash_node(0);
+    simulation.restore_disk(0, original);
+    simulation.start_node(0);
+    assert_ready_in_time(&mut simulation, &[0]);
+    replace_disks(&mut simulation, &[1]);
+    simulation.advance_time(REPAIR_TIMEOUT);
+    assert!(simulation.get_final_height() < Some(EPOCH_LENGTH));
+    assert_eq!(count_shares(&simulation, 1), 0, "2 of 4 members were repaired");
+}
+
 #[test]
 fn f_members_that_lose_their_disks_together_are_repaired_by_the_remaining_quorum() {
     let mut simulation = start_sealed_chain(13);
