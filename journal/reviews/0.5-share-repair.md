@@ -1,6 +1,6 @@
 # Review of the repair of a share
 
-A model's review, and no audit. It covers [the repair](../design/share-repair.md) (K13, S20) from c2e27e87 to bfe2a4a0. The same model then wrote the fixes below, which nobody else has tested.
+A model's review, and no audit. It covers [the repair](../design/share-repair.md) (K13, S20) from c2e27e87 to bfe2a4a0. The same model then wrote the fixes below, which [another reviewed](#second-review).
 
 **Verdict.** The change should stay, but only with its [bound](../bugs/new-discarded-disks-hold-a-quorum.md).
 
@@ -53,3 +53,29 @@ With the bound, both scripts of the finds pass, and so do the short epochs, with
 the handoff had superseded their refresh after 1.6 s, and `f` more lost their disks. 1,000 seeds of `disk-losses` and 2,000 mixed ones pass.
 
 Not tried: over 13 members, a wiped returner beside lagging members, wrapping keys, and a sharing of an earlier release.
+
+## Second review
+
+Another model read the bound (7228d792), the timeout (bebf98b8) and the rate limit (1cc250f2), and tested them on processes.
+
+**Verdict.** All three should stay. The bound of `2 f` shares was stated too widely, and has two open exceptions:
+
+| find | shown by |
+| --- | --- |
+| [A lagging member's discarded disk completes a quorum](../bugs/new-lagging-disk-completes-a-quorum.md); 0.4.0 has that too | processes, twice; not without the partition |
+| [A return to the original disk lifts the bound](../bugs/new-return-to-a-disk-lifts-the-repair-bound.md) | processes, twice; not without the returns |
+
+| question | verdict |
+| --- | --- |
+| Dishonest helpers | By reading, the count holds: a quorum of helpers omits every correct repaired or unregistered member. A proof of possession names its owner, so nobody can register another's key to make it a helper. Dishonest members can prevent a repair by refusing, once one more member cannot help. |
+| The genesis sharing, and a handoff's, both made by 0.4.0 | After a restart of all with this build, `f` members are repaired and no more. The next gets its share after the boundary. |
+| Carry-overs | Four losses in short epochs were ready within 17 s. |
+| Resizing between 4 and 7 members | Seven epochs passed. The eighth stopped at the bound, with a second loss in one sharing of five members. |
+| A lost key, or a stall for good | None was found. The rule only withholds repairs, and R7's deferral is unchanged from before them. |
+| The timeout | With round trips of 1.8 s, a member was repaired, and the refresh superseded that share 7 s later. |
+| The rate limit | Sound by reading, and also covers refusals. No process flooded a helper. |
+| The tests that now have 13 and 7 members | As strict within the bound. The first needs all four repaired members for its quorum, and the second has exactly `f` losses per sharing. With the bound and the refresh after a restart removed, the test of each fails. |
+| The test of a refresh that cannot end | It has its original limits. |
+| The switching rule (cfaae6f9) | Sound by reading: `f + 1` upgraded members include a correct one, and already sufficed before the height was final. |
+
+Not tried: a live upgrade, wrapping keys, and over 7 members.
