@@ -138,7 +138,7 @@ P1 to P5, P7 and P8 held, and each backlog drained. The first heights after the 
 With one source per member for log entries (dc463d91), seven scenarios ran again and passed: `collector-kills` 224, `dishonest-handoff` 689, `exact-quorum` 865, `handoff-kills` 430, `relay-restarts` 1,895, `targeted-pauses` 1,673
 and `wiped-disks` 602. Their last shares after 133 wipes took 24 and 25 s, and the first height after a restart of all 2.4 to 3.4 s. `fork-backlog-burst` passed on 0b8be91b, with 1,003.
 
-With the [repair of shares](../design/share-repair.md) (0b8be91b, before its bound), 133 disks were wiped in a handoff, and 133 others late in the next epoch. Every verdict passed: the last share took 26 s, and the worst height 1,250 ms.
+With the [repair of shares](../design/share-repair.md) (0b8be91b, before its bound), 133 disks were wiped in a handoff, and 133 others late in the next epoch. Every verdict passed: the last share took 26 s, and the worst height 1,250 ms. With the bound (983f4876) they passed too, but barely: 37 s, and a window with a p99 of 2,000 ms. `wiped-disks` then had 1,275 ms and 20 s.
 In the harsher scenario, the last share now took 35 s. But its first height after the 60 s outage took 14.7 s, 8 of them in the Sign step on half-idle hosts, which is untraced. A handoff then opened during the drain and carried over,
 and the backlog ended after 28 s instead of 14. The wipes delayed heights by up to 4.4 s.
 
