@@ -21,6 +21,7 @@ Each was written before its cluster started.
 14. **Do the new ends of a saturation hold at 1,000 members, where the last change collapsed, and in the main job?** Two deployments.
 15. **Do 133 repairs still pass with their bound?** One deployment.
 16. **Do 400 members keep every promise if a third of the hosts lose power during a handoff, and if a region is partitioned?** Only separate machines lose unsynced writes and connections together. One deployment before the last fixes, and one after.
+17. **Why did 31 leavers of that run not retire within 60 s?** The same run, traced, with each leaver's state and the time of the seal.
 
 ## Method
 
