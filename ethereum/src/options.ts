@@ -151,6 +151,13 @@ export function parseListenAddress(text: string): ListenAddress {
   throw new InvalidArgumentError("Expected HOST:PORT.");
 }
 
+export function createStateDirectoryOption(content: string): Option {
+  return new Option(
+    "--state-directory <DIRECTORY>",
+    `where ${content} is stored (default: ~/.local/state/pelagic-ethereum)`,
+  ).env("STATE_DIRECTORY");
+}
+
 export function getDefaultStateDirectory(): string {
   return join(homedir(), ".local", "state", "pelagic-ethereum");
 }

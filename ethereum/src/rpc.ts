@@ -2,11 +2,13 @@
 import { isDeepStrictEqual } from "node:util";
 import {
   BaseError,
+  BlockNotFoundError,
   createPublicClient,
   custom,
   type Hash,
   http,
   type PublicClient,
+  RpcRequestError,
   TimeoutError,
   withRetry,
 } from "viem";
@@ -17,11 +19,17 @@ export const DEFAULT_RPC_TIMEOUT_MS = 10_000;
 /** Their sum exceeds the one-second window of a rate limit. */
 const RETRY_DELAYS_MS = [50, 250, 800];
 
+/** The Engine API's error for a tag without a block. Geth uses its default code, with these texts. */
+const UNKNOWN_BLOCK_CODE = -39001;
+const ABSENCE_PATTERN = /(block|header) not found|unknown block|tag not supported on pre-merge/i;
+
 /** Names the state of one block. A number can name another block in each request. */
 export interface BlockSelector {
   readonly blockHash: Hash;
   readonly requireCanonical: true;
 }
+
+class NullResultError extends BaseError {}
 
 /** The client caches nothing, and never fetches a URL that a contract names. */
 export function createRpcClient(
@@ -41,7 +49,8 @@ export function createRpcClient(
     const details = isEmptyCall
       ? "The address has no contract, or the endpoint lacks the block."
       : undefined;
-    throw new BaseError(`${request.method} returned ${JSON.stringify(result)}.`, { details });
+    const message = `${request.method} returned ${JSON.stringify(result)}.`;
+    throw result === null ? new NullResultError(message) : new BaseError(message, { details });
   };
   const sendWithRetries = (request: RpcRequest): Promise<unknown> =>
     withRetry(() => sendRequest(request), {
@@ -62,4 +71,20 @@ export async function readConfirmed<Value>(
   const [first, second] = [await read(), await read()];
   if (isDeepStrictEqual(first, second)) return first;
   throw new BaseError(`Two reads of ${description} returned different results.`);
+}
+
+/** Returns whether `error` says that the node lacks a block. */
+export function isAbsence(error: unknown): boolean {
+  const isAbsenceCause = (cause: unknown): boolean =>
+    cause instanceof BlockNotFoundError ||
+    cause instanceof NullResultError ||
+    (cause instanceof RpcRequestError &&
+      (cause.code === UNKNOWN_BLOCK_CODE || ABSENCE_PATTERN.test(cause.details)));
+  return error instanceof BaseError && error.walk(isAbsenceCause) !== null;
+}
+
+/** Throws `error` unless it says that the node lacks a block. */
+export function ignoreAbsence(error: unknown): undefined {
+  if (isAbsence(error)) return undefined;
+  throw error;
 }

@@ -62,6 +62,7 @@ export class Service {
   readonly #problemGauge: Gauge;
   readonly #problems = new Map<string, Problem>();
   readonly #warningTimesMs = new Map<string, number>();
+  #finishWork: (() => Promise<void>) | undefined;
 
   /** `guardRequest` runs before every route. */
   constructor(name: string, guardRequest?: RequestHandler) {
@@ -85,15 +86,17 @@ export class Service {
     return new Gauge({ name, help, labelNames, registers: [this.#registry] });
   }
 
-  /** From then on, a stop signal is a success. The service exits once `finishWork` ends. */
-  async startListening(
-    { host, port }: ListenAddress,
-    finishWork?: () => Promise<void>,
-  ): Promise<void> {
+  /** After a stop signal, the service exits once `finishWork` ends. */
+  setStopTask(finishWork: () => Promise<void>): void {
+    this.#finishWork = finishWork;
+  }
+
+  /** From then on, a stop signal is a success. */
+  async startListening({ host, port }: ListenAddress): Promise<void> {
     for (const signal of STOP_SIGNALS) {
       const startupListeners = process.listeners(signal);
       process.on(signal, async () => {
-        if (finishWork) await finishWork();
+        if (this.#finishWork) await this.#finishWork();
         this.#destination.close();
         process.exit(0);
       });

@@ -1,12 +1,14 @@
 /** The Engine API proxy before a mock node that applies every update, so that each wrong one shows. */
 import assert from "node:assert/strict";
 import type { AddressInfo } from "node:net";
+import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { decodeJwt } from "jose";
 import type { PelagicClient } from "pelagic-client";
 import { type Hash, numberToHex, zeroHash } from "viem";
-import { waitUntil } from "../../clients/test-support/helpers.ts";
+import { createTemporaryDirectory, waitUntil } from "../../clients/test-support/helpers.ts";
 import { sendJson, startServer } from "../../clients/test-support/mock-server.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { Endpoint } from "../src/endpoint.ts";
@@ -15,6 +17,7 @@ import { EngineClient, type ForkChoice } from "../src/engine/engine-client.ts";
 import { Finalizer } from "../src/engine/finalizer.ts";
 import { EngineProxy } from "../src/engine/proxy.ts";
 import { TOKEN_LIFETIME_MS } from "../src/engine/update-channel.ts";
+import { UpdateFile } from "../src/engine/update-file.ts";
 import { Service } from "../src/service.ts";
 import { ConsensusClient } from "../test-support/engine-node.ts";
 import { createFalseReply, FALSIFICATION_COUNT } from "../test-support/false-replies.ts";
@@ -28,6 +31,7 @@ import {
   type RpcRequest,
   startProvider,
 } from "../test-support/provider.ts";
+import { writeTemporaryFile } from "../test-support/service.ts";
 
 const SECRET = new Uint8Array(32);
 const getHash = (height: number, forkHeight = 0): Hash =>
@@ -96,8 +100,13 @@ async function createFixture(context: TestContext, certifiedHeight: number) {
   const certificates = new CertifiedBlocks(async () => relay as unknown as PelagicClient);
   await certificates.ensureFollowing();
   await waitUntil("a certificate", () => certificates.getNewest());
-  const startProxy = async () => {
-    const engine = new EngineClient(new Endpoint(provider.url), SECRET);
+  const [stateDirectory, warnings] = [createTemporaryDirectory(context), [] as string[]];
+  const startProxy = async (directory = stateDirectory) => {
+    const file = new UpdateFile(
+      () => join(directory, "update.json"),
+      (message) => warnings.push(message),
+    );
+    const engine = new EngineClient(new Endpoint(provider.url), SECRET, file);
     const finalizer = new Finalizer(engine, certificates, true);
     const service = new Service("test");
     service.logger.level = "silent";
@@ -112,7 +121,7 @@ async function createFixture(context: TestContext, certifiedHeight: number) {
     );
     return { engine, finalizer, client };
   };
-  return { node, provider, relay, certificates, startProxy, ...(await startProxy()) };
+  return { node, provider, relay, certificates, warnings, startProxy, ...(await startProxy()) };
 }
 
 /** Answers the next update with `fault`. The result passes that update on to the node. */
@@ -324,16 +333,110 @@ for (const [cause, lostHash, nodeHeight] of [
   });
 }
 
-test("lets no update overtake one of an earlier process", {
-  todo: "expected to fail: the proxy stores nothing, so it knows no update from before its start",
-}, async (context) => {
+for (const [name, isErased] of [
+  ["", false],
+  [" if the restart erases the state directory", true],
+] as const) {
+  test(`lets no update overtake one of an earlier process${name}`, {
+    todo: isErased && "expected to fail: an empty directory is taken for a first start",
+  }, async (context) => {
+    const { node, provider, client, startProxy } = await createFixture(context, 3);
+    const deliverUpdate = withholdUpdate(provider, breakConnection);
+    await assert.rejects(client.setHead(getHash(4)));
+    const successor = await startProxy(isErased ? createTemporaryDirectory(context) : undefined);
+    await successor.client.setHead(getHash(5)).catch(() => undefined);
+    await deliverUpdate();
+    const heads = node.updates.map(({ headBlockHash }) => headBlockHash);
+    assert.deepEqual(heads, heads.toSorted());
+  });
+}
+
+test("continues after a restart once the node shows the effect of an update in progress", async (context) => {
   const { node, provider, client, startProxy } = await createFixture(context, 3);
-  const deliverUpdate = withholdUpdate(provider, breakConnection);
-  await assert.rejects(client.setHead(getHash(4)));
-  await (await startProxy()).client.setHead(getHash(5)).catch(() => undefined);
+  await client.setHead(getHash(4));
+  // The first process never learns the outcome, as if it were killed.
+  const deliverUpdate = withholdUpdate(provider, () => undefined);
+  client.setHead(getHash(5)).catch(() => undefined);
+  await waitUntil("the update", () => provider.behavior === forwardRequest);
+  const successor = await startProxy();
+  await assert.rejects(successor.client.setHead(getHash(6)), /still apply/);
   await deliverUpdate();
-  const heads = node.updates.map(({ headBlockHash }) => headBlockHash);
-  assert.deepEqual(heads, heads.toSorted());
+  await successor.client.setHead(getHash(6));
+  assert.deepEqual(
+    node.updates.map(({ headBlockHash }) => headBlockHash),
+    [4, 5, 6].map((height) => getHash(height)),
+  );
+});
+
+test("does not repeat the expired update of an earlier process", async (context) => {
+  const { node, provider, client, startProxy } = await createFixture(context, 3);
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(5, 5)));
+  const getTime = Date.now;
+  context.mock.method(Date, "now", () => getTime() + TOKEN_LIFETIME_MS);
+  await (await startProxy()).finalizer.advanceFinality();
+  assert.deepEqual(node.updates, []);
+});
+
+test("finishes the update in progress at a stop, so that its successor does not wait", async (context) => {
+  const { node, provider, finalizer, client, startProxy } = await createFixture(context, 3);
+  let stop: Promise<void> | undefined;
+  provider.behavior = async (exchange) => {
+    if (isUpdate(exchange.request) && !stop) {
+      stop = finalizer.stopUpdates();
+      await setTimeout(100);
+    }
+    return forwardRequest(exchange);
+  };
+  const update = client.setHead(getHash(4));
+  await waitUntil("the update", () => stop !== undefined);
+  await stop;
+  client.setHead(getHash(9)).catch(() => undefined);
+  await Promise.all([(await startProxy()).client.setHead(getHash(5)), update]);
+  assert.deepEqual(
+    node.updates.map(({ headBlockHash }) => headBlockHash),
+    [getHash(4), getHash(5)],
+  );
+});
+
+test("passes on updates, and warns, if the state directory is unusable", async (context) => {
+  const { node, warnings, startProxy } = await createFixture(context, 3);
+  await (await startProxy(writeTemporaryFile(context, ""))).client.setHead(getHash(4));
+  assert.equal(node.tags.latest, getHash(4));
+  assert.match(String(warnings), /--state-directory: EEXIST/);
+});
+
+/** Refuses each token that is over 60 s old by a clock that is ahead by `offsetMs`. */
+function checkTokens(offsetMs: number): Behavior {
+  return (exchange) => {
+    const { iat = 0 } = decodeJwt(String(exchange.response.req.headers.authorization).slice(7));
+    if (Date.now() + offsetMs - 1000 * iat <= 60_000) return forwardRequest(exchange);
+    return exchange.response.writeHead(401).end("stale token");
+  };
+}
+
+test("continues 15 s after a lost update, once the node refuses its token", async (context) => {
+  const { node, provider, client } = await createFixture(context, 3);
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(4)));
+  // One refusal proves nothing.
+  provider.behavior = (exchange) => {
+    if (exchange.request.method !== "eth_chainId") return forwardRequest(exchange);
+    provider.behavior = checkTokens(0);
+    return exchange.response.writeHead(401).end();
+  };
+  await assert.rejects(client.setHead(getHash(5)), /still apply/);
+  await assert.rejects(client.setHead(getHash(5)), /still apply/);
+  provider.behavior = checkTokens(15_000);
+  await client.setHead(getHash(5));
+  assert.equal(node.tags.latest, getHash(5));
+});
+
+test("passes on each update once to a node whose clock is 50 s ahead", async (context) => {
+  const { node, provider, client } = await createFixture(context, 3);
+  provider.behavior = checkTokens(50_000);
+  for (const height of [4, 5]) await client.setHead(getHash(height));
+  assert.deepEqual([node.updates.length, provider.requests.filter(isUpdate).length], [2, 3]);
 });
 
 test("lowers no tag, and recovers, after any one false reply", async (context) => {

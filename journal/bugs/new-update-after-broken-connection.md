@@ -14,5 +14,5 @@
   | A token with `exp`, or an earlier `iat`, for a shorter wait | The specification lets a node ignore `exp`, and an earlier `iat` uses up the tolerance of every request |
 
 - **Cost.** If an update is lost and the node keeps accepting connections, the node gets no head for 2 minutes.
-- **Open.** A new process does not know its predecessor's last update. Waiting 2 minutes at each start would stall the node at every restart, and these commands have no state directory. Its test is an expected failure.
+- **Open.** A new process does not know its predecessor's last update. Waiting 2 minutes at each start would stall the node at every restart, and these commands have no state directory. [A file now records it](new-update-across-restart.md).
 - **Tests.** `finalizer.test.ts`: "lets no update overtake ...", "continues once ...", "continues at once ...".

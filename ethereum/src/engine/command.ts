@@ -1,4 +1,6 @@
 /** The Engine API options of `adapter`, and the `follow` command, which has only that job. */
+import { createHmac } from "node:crypto";
+import { join } from "node:path";
 import { type Command, Option } from "commander";
 import type { TrustAnchor } from "pelagic-client";
 import type { Endpoint } from "../endpoint.ts";
@@ -8,6 +10,8 @@ import {
   createListenOption,
   createRelayUrlOption,
   createStallTimeoutOption,
+  createStateDirectoryOption,
+  getDefaultStateDirectory,
   type ListenAddress,
   parseListenAddress,
   parseUrlWithoutUser,
@@ -20,6 +24,7 @@ import { CertifiedBlocks } from "./certified-blocks.ts";
 import { EngineClient } from "./engine-client.ts";
 import { Finalizer } from "./finalizer.ts";
 import { EngineProxy } from "./proxy.ts";
+import { UpdateFile } from "./update-file.ts";
 
 const DEFAULT_PROXY_ADDRESS = "127.0.0.1:7405";
 /** For each certified height that the node has not finalized, the next attempt waits this much longer. */
@@ -34,6 +39,7 @@ export interface EngineOptions {
   readonly jwtSecretFile: Uint8Array;
   readonly engineListen: ListenAddress;
   readonly engineProxy: boolean;
+  readonly stateDirectory?: string;
 }
 
 interface FollowOptions extends EngineOptions {
@@ -73,7 +79,8 @@ export function addEngineOptions(command: Command, isMandatory: boolean): Comman
         "--no-engine-proxy",
         "update the node directly, which can undo a concurrent change of its head",
       ).conflicts("engineListen"),
-    );
+    )
+    .addOption(createStateDirectoryOption("an unanswered Engine API update"));
 }
 
 export function addFollowCommand(program: Command): void {
@@ -103,10 +110,14 @@ async function runFollower(options: FollowOptions): Promise<void> {
 export async function startEngineTask(
   service: Service,
   certificates: CertifiedBlocks,
-  { engineUrl, jwtSecretFile: secret, engineListen, engineProxy: hasProxy }: EngineOptions,
+  options: EngineOptions,
 ): Promise<void> {
-  const engine = new EngineClient(engineUrl, secret);
+  const { engineUrl, jwtSecretFile: secret, engineListen, engineProxy: hasProxy } = options;
+  // Without the proxy, no update waits for another.
+  const updateFile = hasProxy ? createUpdateFile(service, options) : undefined;
+  const engine = new EngineClient(engineUrl, secret, updateFile);
   const finalizer = new Finalizer(engine, certificates, hasProxy);
+  if (hasProxy) service.setStopTask(() => finalizer.stopUpdates());
   const certifiedGauge = service.createGauge("certified_height", "The highest verified height.");
   const finalizedGauge = service.createGauge(
     "finalized_height",
@@ -131,6 +142,16 @@ export async function startEngineTask(
     else delayMs = CHECK_INTERVAL_MS;
   });
   if (hasProxy) await new EngineProxy(engine, finalizer, service).startListening(engineListen);
+}
+
+/** The processes of several nodes can share a directory, and those nodes a secret or an origin. */
+function createUpdateFile(service: Service, options: EngineOptions): UpdateFile {
+  const { engineUrl, jwtSecretFile: secret, stateDirectory } = options;
+  const nodeId = createHmac("sha256", secret).update(engineUrl.origin).digest("hex").slice(0, 16);
+  return new UpdateFile(
+    () => join(stateDirectory ?? getDefaultStateDirectory(), `engine-update-${nodeId}.json`),
+    (message) => service.logWarning({ option: "state-directory" }, message),
+  );
 }
 
 /** Tells a failure at `--engine-url` from one at `--rpc-url`. */

@@ -1,36 +1,27 @@
 /** The Engine API of a chain node, and the `eth_` methods that its port also serves. */
 import { jwtVerify, SignJWT } from "jose";
-import {
-  BaseError,
-  BlockNotFoundError,
-  createPublicClient,
-  type Hash,
-  http,
-  RpcRequestError,
-  zeroHash,
-} from "viem";
+import { createPublicClient, type Hash, http, zeroHash } from "viem";
 import { Chain, type Header } from "../adapter/chain.ts";
 import type { Endpoint } from "../endpoint.ts";
 import { Problem } from "../problem.ts";
-import { type ForkChoice, UpdateChannel } from "./update-channel.ts";
+import { ignoreAbsence } from "../rpc.ts";
+import { type ForkChoice, UpdateChannel, type UpdateStore } from "./update-channel.ts";
 
 export type { ForkChoice };
 
 /** The Engine API's timeout of `engine_forkchoiceUpdated`. */
 export const ENGINE_TIMEOUT_MS = 8000;
-
-/** The specification's error for a tag without a block. Geth uses its default code, with these texts. */
-const UNKNOWN_BLOCK_CODE = -39001;
-const ABSENCE_PATTERN = /(block|header) not found|unknown block|tag not supported on pre-merge/i;
+const TOKEN_REFUSAL_STATUSES = [401, 403];
 
 export class EngineClient {
   /** It repeats no request, since a consensus client may be waiting. */
   readonly chain: Chain;
-  readonly updates = new UpdateChannel(this);
+  readonly updates: UpdateChannel;
   readonly #endpoint: Endpoint;
   readonly #secret: Uint8Array;
 
-  constructor(endpoint: Endpoint, secret: Uint8Array) {
+  constructor(endpoint: Endpoint, secret: Uint8Array, updateStore?: UpdateStore) {
+    this.updates = new UpdateChannel(this, updateStore);
     [this.#endpoint, this.#secret] = [endpoint, secret];
     const transport = http(endpoint.origin, {
       fetchFn: (_url, init) => this.sendRequest(init?.body ?? "", init?.signal),
@@ -63,16 +54,38 @@ export class EngineClient {
     );
   }
 
+  /** Returns whether the node refuses a token of `issueTimeMs` twice, and accepts a new one in between. */
+  async refusesToken(issueTimeMs: number): Promise<boolean> {
+    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_chainId", params: [] });
+    const isRefused = async (): Promise<boolean> => {
+      const response = await this.sendRequest(
+        body,
+        AbortSignal.timeout(ENGINE_TIMEOUT_MS),
+        issueTimeMs,
+      );
+      await response.arrayBuffer();
+      return TOKEN_REFUSAL_STATUSES.includes(response.status);
+    };
+    // After the clock was set back, the node refuses a token that it will accept later.
+    if (issueTimeMs > Date.now() || !(await isRefused().catch(() => false))) return false;
+    await this.chain.getHead(0);
+    return isRefused().catch(() => false);
+  }
+
   async updateForkChoice(choice: ForkChoice): Promise<void> {
     const { isValid, content } = await this.updates.sendUpdate(choice);
     if (!isValid) throw new Problem("engine_failed", `an update returned ${content}`);
   }
 
   /** Posts the JSON-RPC request `body` with a new token. */
-  async sendRequest(body: BodyInit, signal?: AbortSignal | null): Promise<Response> {
+  async sendRequest(
+    body: BodyInit,
+    signal?: AbortSignal | null,
+    issueTimeMs = Date.now(),
+  ): Promise<Response> {
     const token = await new SignJWT()
       .setProtectedHeader({ alg: "HS256", typ: "JWT" })
-      .setIssuedAt()
+      .setIssuedAt(new Date(issueTimeMs))
       .sign(this.#secret);
     const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
     return this.#endpoint.sendRequest("", { method: "POST", headers, body, signal });
@@ -88,14 +101,4 @@ export class EngineClient {
 /** The zero hash leaves a tag unset. */
 export function formatHash(block: Pick<Header, "block_hash"> | undefined): Hash {
   return block ? `0x${block.block_hash}` : zeroHash;
-}
-
-/** Returns undefined if `error` says that the node lacks a block, and else throws it. */
-export function ignoreAbsence(error: unknown): undefined {
-  const isAbsence = (cause: unknown): boolean =>
-    cause instanceof BlockNotFoundError ||
-    (cause instanceof RpcRequestError &&
-      (cause.code === UNKNOWN_BLOCK_CODE || ABSENCE_PATTERN.test(cause.details)));
-  if (error instanceof BaseError && error.walk(isAbsence)) return undefined;
-  throw error;
 }

@@ -17,14 +17,13 @@ import { withTimeout, zeroHash } from "viem";
 import type { Header } from "../adapter/chain.ts";
 import { createDivergenceProblem } from "../adapter/divergence.ts";
 import { Problem } from "../problem.ts";
-import { readConfirmed } from "../rpc.ts";
+import { ignoreAbsence, readConfirmed } from "../rpc.ts";
 import type { CertifiedBlock, CertifiedBlocks } from "./certified-blocks.ts";
 import {
   ENGINE_TIMEOUT_MS,
   type EngineClient,
   type ForkChoice,
   formatHash,
-  ignoreAbsence,
 } from "./engine-client.ts";
 import type { UpdateReply } from "./update-channel.ts";
 
@@ -96,6 +95,14 @@ export class Finalizer {
       this.#expectedFinal = final;
       await engine.updateForkChoice(choice);
       return { finalizedHeight: final.height, isInterrupted: false };
+    });
+  }
+
+  /** Waits for the update in progress, and blocks all later ones, so that the next process need not wait for any. */
+  stopUpdates(): Promise<void> {
+    return new Promise((resolve) => {
+      setTimeout(resolve, ENGINE_TIMEOUT_MS).unref();
+      void this.#runExclusively(() => new Promise(() => resolve()));
     });
   }
 

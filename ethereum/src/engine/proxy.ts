@@ -3,14 +3,15 @@ import { once } from "node:events";
 import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import express, { type Response as Reply, type Request } from "express";
-import { type Hash, isHash } from "viem";
+import type { Hash } from "viem";
 import { convertHeader } from "../adapter/chain.ts";
 import type { ListenAddress } from "../options.ts";
 import { describeError, Problem } from "../problem.ts";
 import { isHeader } from "../rpc-results.ts";
 import type { Service } from "../service.ts";
-import type { EngineClient, ForkChoice } from "./engine-client.ts";
+import type { EngineClient } from "./engine-client.ts";
 import type { Finalizer } from "./finalizer.ts";
+import { isForkChoice } from "./update-channel.ts";
 
 /** Geth's limit on the Engine API. */
 const MAX_BODY_SIZE = 128 << 20;
@@ -142,11 +143,4 @@ function parseJson(body: Buffer): RpcCall | RpcCall[] | undefined {
   } catch {
     return undefined;
   }
-}
-
-function isForkChoice(value: unknown): value is ForkChoice {
-  const { headBlockHash, safeBlockHash, finalizedBlockHash } = Object(value);
-  return [headBlockHash, safeBlockHash, finalizedBlockHash].every(
-    (hash) => typeof hash === "string" && isHash(hash),
-  );
 }

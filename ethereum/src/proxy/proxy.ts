@@ -39,7 +39,8 @@ export async function runProxy(options: ProxyOptions, freshness?: FreshnessOptio
     filterStore,
   });
   service.app.use(createJsonRpcRouter(provider));
-  await service.startListening(options.listen, async () => filterStore?.finishDeliveries());
+  service.setStopTask(async () => filterStore?.finishDeliveries());
+  await service.startListening(options.listen);
   await service.repeatTask("state", READINESS_INTERVAL_MS, () => probeState(provider));
 }
 

@@ -12,6 +12,7 @@ import {
   createRpcTimeoutOption,
   createRpcUrlOption,
   createStallTimeoutOption,
+  createStateDirectoryOption,
   MAX_DURATION_MS,
   parseContractAddress,
   parseHttpUrl,
@@ -131,11 +132,9 @@ function addMessageOptions(command: Command): Command {
       .default(20),
   ];
   for (const option of options) command.addOption(option.conflicts("lightClient"));
-  const stateOption = new Option(
-    "--state-directory <DIRECTORY>",
-    "where the daily budget is stored (default: ~/.local/state/pelagic-ethereum)",
-  ).env("STATE_DIRECTORY");
-  return command.addOption(stateOption).addOption(createSourceUrlOption());
+  return command
+    .addOption(createStateDirectoryOption("the daily budget"))
+    .addOption(createSourceUrlOption());
 }
 
 function addDestinationOptions(command: Command): Command {
