@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 import { PelagicGateway } from "pelagic-contracts";
-import { type Address, encodeDeployData, type Hex, parseTransaction } from "viem";
+import { encodeDeployData, type Hex, parseTransaction } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
-import { TestChain } from "../../clients/test-support/test-chain.ts";
 import { type Anvil, FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
+import { assertContracts, createDeploymentFixture } from "../test-support/deployment-fixture.ts";
 import { createFalseReply } from "../test-support/false-replies.ts";
 import {
   createErrorReply,
@@ -14,35 +14,7 @@ import {
   listTransactions,
   type Provider,
   type RpcRequest,
-  startProvider,
 } from "../test-support/provider.ts";
-import { type Options, ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
-
-/** anvil's `finalized` tag trails its head by two epochs, so it starts at the genesis block. */
-async function createFixture(context: TestContext, epochLength = 4) {
-  const startChain = async (chainId: number) => {
-    const anvil = await startAnvil(context, {
-      "chain-id": chainId,
-      "slots-in-an-epoch": epochLength,
-    });
-    const id = await anvil.client.snapshot();
-    return {
-      ...anvil,
-      provider: await startProvider(context, anvil.url),
-      dropBlocks: () => anvil.client.revert({ id }),
-    };
-  };
-  const [source, destination] = await Promise.all([startChain(31_337), startChain(31_338)]);
-  const startDeployment = (options: Options = {}) =>
-    new ServiceProcess(context, "deploy-gateways", {
-      anchor: writeTemporaryFile(context, JSON.stringify(new TestChain(2).anchor)),
-      "source-rpc-url": source.provider.url,
-      "rpc-url": destination.provider.url,
-      "private-key-file": writeTemporaryFile(context, FUNDED_KEY),
-      ...options,
-    });
-  return { source, destination, startDeployment };
-}
 
 /** Runs `action` before `provider` forwards the first transaction with `nonce`. */
 function interceptTransaction(
@@ -63,21 +35,8 @@ function interceptTransaction(
   };
 }
 
-async function assertContracts(
-  deployment: ServiceProcess,
-  source: Anvil,
-  destination: Anvil,
-): Promise<void> {
-  assert.equal(await deployment.waitForExitCode(), 0, deployment.output);
-  const addresses: Record<string, Address> = JSON.parse(deployment.standardOutput);
-  for (const [name, address] of Object.entries(addresses)) {
-    const { client } = name.startsWith("source") ? source : destination;
-    assert.ok(await client.getCode({ address }), `${name} has no code`);
-  }
-}
-
 test("resends the light client's creation that a reorganization drops", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   interceptTransaction(destination.provider, 1, async () => {
     await destination.dropBlocks();
     await destination.client.mine({ blocks: 2 });
@@ -87,13 +46,13 @@ test("resends the light client's creation that a reorganization drops", async (c
 });
 
 test("resends the source's gateway that is dropped while the destination's is pending", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   interceptTransaction(destination.provider, 1, source.dropBlocks);
   await assertContracts(startDeployment(), source, destination);
 });
 
 test("waits for finality, and resends the creations that are dropped until then", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   const { client, provider } = destination;
   await client.mine({ blocks: 65 });
   const id = await client.snapshot();
@@ -119,7 +78,7 @@ test("waits for finality, and resends the creations that are dropped until then"
 });
 
 test("resends the creations that are dropped below its empty transfers", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   interceptTransaction(destination.provider, 5, async () => {
     await destination.dropBlocks();
     await destination.client.mine({ blocks: 6 });
@@ -128,7 +87,7 @@ test("resends the creations that are dropped below its empty transfers", async (
 });
 
 test("outlasts an outage of the server while it waits for finality", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   const { client, provider } = destination;
   await client.mine({ blocks: 65 });
   const deployment = startDeployment();
@@ -142,7 +101,7 @@ test("outlasts an outage of the server while it waits for finality", async (cont
 });
 
 test("prints only finalized contracts of chains that mine on demand", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context, 32);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context, 32);
   const deployment = startDeployment();
   await deployment.waitForExitCode();
   // Each creation has a block of its own.
@@ -155,7 +114,7 @@ test("prints only finalized contracts of chains that mine on demand", async (con
 });
 
 test("pays for few empty transfers on a chain that mines on a schedule", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context, 32);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context, 32);
   await destination.client.setIntervalMining({ interval: 1 });
   const deployment = startDeployment({ confirmations: 12 });
   await assertContracts(deployment, source, destination);
@@ -185,7 +144,7 @@ for (const [cause, prepareChain] of [
   ],
 ] as const) {
   test(`deploys nothing on a chain that ${cause}, unless it has --confirmations`, async (context) => {
-    const { source, destination, startDeployment } = await createFixture(context);
+    const { source, destination, startDeployment } = await createDeploymentFixture(context);
     await prepareChain(destination);
     const startHeight = await destination.client.getBlockNumber();
     const refused = startDeployment();
@@ -199,7 +158,7 @@ for (const [cause, prepareChain] of [
 }
 
 test("fails if another transaction takes the nonce of a dropped creation", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   interceptTransaction(destination.provider, 1, async () => {
     await source.dropBlocks();
     await source.client.sendTransaction({
@@ -214,7 +173,7 @@ test("fails if another transaction takes the nonce of a dropped creation", async
 });
 
 test("prints no contract after one false finalized block", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   const { client, provider } = destination;
   const isTagRead = ({ params }: RpcRequest): boolean =>
     params?.[0] === "finalized" && listTransactions(provider).length >= 2;
@@ -227,7 +186,7 @@ test("prints no contract after one false finalized block", async (context) => {
 });
 
 test("deploys nothing after one false chain id", async (context) => {
-  const { source, destination, startDeployment } = await createFixture(context);
+  const { source, destination, startDeployment } = await createDeploymentFixture(context);
   source.provider.behavior = createFalseReply(0, 0, ({ method }) => method === "eth_chainId");
   assert.equal(await startDeployment().waitForExitCode(), 1);
   assert.deepEqual(listTransactions(destination.provider), []);

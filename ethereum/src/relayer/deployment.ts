@@ -16,7 +16,7 @@ import {
   withRetry,
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
-import { type Finality, MAX_FINALITY_DEPTH } from "./finality.ts";
+import type { Finality } from "./finality.ts";
 import {
   type AccountState,
   type Call,
@@ -100,7 +100,7 @@ export class Deployment {
 
   /**
    * Resends dropped creations until a final block has every contract. A chain that mines only on
-   * demand gets up to `MAX_FINALITY_DEPTH` empty transfers, since it finalizes nothing without blocks.
+   * demand gets up to `finality.getMaxDepth()` empty transfers, since it finalizes nothing without blocks.
    */
   async waitForFinality(finality: Finality): Promise<void> {
     let [lastHeight, lastBlockMs, transferCount] = [-1n, 0, 0n];
@@ -117,7 +117,7 @@ export class Deployment {
       if (latestHeight !== lastHeight)
         [lastHeight, lastBlockMs] = [latestHeight, performance.now()];
       const idleDelayMs = lastBlockMs + 2 * this.#inclusionTimeMs - performance.now();
-      if (transferCount === MAX_FINALITY_DEPTH || idleDelayMs > FINALITY_POLL_INTERVAL_MS)
+      if (transferCount === finality.getMaxDepth() || idleDelayMs > FINALITY_POLL_INTERVAL_MS)
         await setTimeout(FINALITY_POLL_INTERVAL_MS);
       else {
         await setTimeout(Math.max(idleDelayMs, 0));
