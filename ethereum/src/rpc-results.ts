@@ -21,6 +21,8 @@ export function isValidResult({ method, params = [] }: RpcRequest, result: unkno
       const unitSize = Object(target).to ? 32 : 1;
       return isData(result) && result !== "0x" && (result.length / 2 - 1) % unitSize === 0;
     }
+    case "eth_getLogs":
+      return Array.isArray(result) && result.every((log) => isHash(Object(log).transactionHash));
     case "eth_getCode":
       return isData(result);
     case "eth_sendRawTransaction":

@@ -3,9 +3,15 @@ import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "
 import { dirname } from "node:path";
 import { getMaximum } from "../fees.ts";
 
-const WINDOW_MS = 86_400_000;
+export const WINDOW_MS = 86_400_000;
 /** Samples within this time share an entry, which bounds their number. */
 const RESOLUTION_MS = 60_000;
+
+export interface BalanceSample {
+  readonly balance: bigint;
+  /** A Unix time. */
+  readonly timeMs: number;
+}
 
 /**
  * Lets the balance fall by `percent` of its highest value of the last day. It copies those values to
@@ -46,6 +52,17 @@ export class Budget {
       this.#balances = new Map(entries.map(([interval, text]) => [interval, BigInt(text)]));
     });
     this.isStored = this.#accessFile((file) => this.#storeBalances(file));
+  }
+
+  /** Calls `listBalances` if the file had no values, since a restart may have erased them. */
+  async restoreBalances(listBalances: () => Promise<readonly BalanceSample[]>): Promise<void> {
+    if (!this.isStored || this.#balances.size > 0) return;
+    for (const { balance, timeMs } of await listBalances()) {
+      // The chain's clock can be ahead.
+      const interval = Math.floor(Math.min(timeMs, Date.now()) / RESOLUTION_MS);
+      this.#balances.set(interval, getMaximum(balance, this.#balances.get(interval) ?? 0n));
+    }
+    this.#accessFile((file) => this.#storeBalances(file));
   }
 
   /** Records `balance` at the Unix time `timeMs`, and returns how much may be spent, which can be negative. */

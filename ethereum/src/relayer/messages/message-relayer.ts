@@ -7,7 +7,7 @@ import type { Address, PublicClient } from "viem";
 import type { Endpoint } from "../../endpoint.ts";
 import type { RpcOptions } from "../../options.ts";
 import { getDefaultStateDirectory } from "../../options.ts";
-import { Problem } from "../../problem.ts";
+import { describeError, Problem } from "../../problem.ts";
 import { createRpcClient } from "../../rpc.ts";
 import { Service } from "../../service.ts";
 import { createRelayClient } from "../relay-client.ts";
@@ -20,6 +20,7 @@ import type { DeliveryPolicy } from "./policy.ts";
 import { MessageQueue } from "./queue.ts";
 import { Retrier, type RetryRoute } from "./retrier.ts";
 import { SourceGateway } from "./source.ts";
+import { SpendingHistory } from "./spending.ts";
 
 const POLL_INTERVAL_MS = 250;
 const FAILURE_SCAN_INTERVAL_MS = 2000;
@@ -69,6 +70,13 @@ export async function runMessageRelayer(
       () => join(getDirectory(), fileName),
       (message) => service.logWarning({ option: "state-directory" }, message),
       Date.now(),
+    );
+    await budget.restoreBalances(() =>
+      new SpendingHistory(rpc, destination.address, sender.address).listBalances((error) =>
+        service.logger.warn(
+          `--state-directory has no budget, and it may omit fees of the last day: ${describeError(error)}`,
+        ),
+      ),
     );
     const queue = new MessageQueue(source, destination);
     const route = { source, destination, queue, budget, rpc, sender };

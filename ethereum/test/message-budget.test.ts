@@ -1,0 +1,129 @@
+/** A relayer whose state directory is empty reads its fees of the last day from the chain. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { type TestContext, test } from "node:test";
+import { pad, parseEther, toHex } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import { createFileScope, createTemporaryDirectory } from "../../clients/test-support/helpers.ts";
+import { listIntegers } from "../../clients/test-support/test-chain.ts";
+import { Endpoint } from "../src/endpoint.ts";
+import { Budget } from "../src/relayer/messages/budget.ts";
+import { SpendingHistory } from "../src/relayer/messages/spending.ts";
+import { createRpcClient } from "../src/rpc.ts";
+import { createBridgeFixture, PAYLOADS } from "../test-support/bridge-fixture.ts";
+import {
+  createErrorReply,
+  FAULTS,
+  forwardRequest,
+  type RpcRequest,
+  startProvider,
+} from "../test-support/provider.ts";
+import { writeTemporaryFile } from "../test-support/service.ts";
+
+const DAY_MS = 86_400_000;
+const BALANCE = parseEther("0.01");
+
+const bridge = await createBridgeFixture(createFileScope());
+const { client } = bridge.destination;
+let accountCount = 0;
+
+/** Funds a new account. Each of its relayers gets an empty state directory. */
+async function createFixture(context: TestContext) {
+  const key = pad(toHex(0x100 + accountCount++));
+  const account = privateKeyToAccount(key);
+  const { address } = account;
+  const setBalance = async (value: bigint): Promise<void> => {
+    await client.setBalance({ address, value });
+    await client.mine({ blocks: 1 });
+  };
+  await setBalance(BALANCE);
+  const provider = await startProvider(context, bridge.destination.url);
+  const options = { "private-key-file": writeTemporaryFile(context, key), "rpc-url": provider.url };
+  const startRelayer = () => bridge.startRelayer(options, context);
+  const deliverMessage = async () => {
+    await bridge.sendMessage(PAYLOADS.accept);
+    const [proofs, relayer] = [await bridge.finalizeMessages(), startRelayer()];
+    await bridge.waitForDelivery(proofs);
+    await relayer.stopProcess();
+    return relayer;
+  };
+  const rpc = createRpcClient(new Endpoint(provider.url));
+  const history = new SpendingHistory(rpc, bridge.inbox.address, address);
+  /** Returns the balance below which a new budget of 20% allows nothing at `timeMs`. */
+  const restoreFloor = async (timeMs = Date.now()): Promise<bigint> => {
+    const file = join(createTemporaryDirectory(context), "budget.json");
+    const budget = new Budget(20, () => file, assert.fail);
+    await budget.restoreBalances(() =>
+      history.listBalances(() => assert.fail("the search is incomplete")),
+    );
+    const balance = await client.getBalance({ address });
+    return balance - budget.computeAllowance(balance, timeMs);
+  };
+  return { account, provider, setBalance, startRelayer, deliverMessage, restoreFloor };
+}
+
+function countBlocks({ params }: RpcRequest): number {
+  const { fromBlock, toBlock } = Object(params?.[0]);
+  return Number(toBlock) - Number(fromBlock) + 1;
+}
+
+test("keeps the budget across a restart that erases the state directory", async (context) => {
+  const { account, setBalance, startRelayer } = await createFixture(context);
+  for (const _ of listIntegers(0, 30)) await bridge.sendMessage(PAYLOADS.burnGas);
+  const proofs = await bridge.finalizeMessages();
+  const earlier = startRelayer();
+  await earlier.waitForProblem("budget_exhausted");
+  await earlier.stopProcess("SIGKILL");
+  const nonce = await client.getTransactionCount(account);
+  await startRelayer().waitForProblem("budget_exhausted");
+  assert.ok(nonce > 0);
+  assert.equal(await client.getTransactionCount(account), nonce);
+  await setBalance(parseEther("100"));
+  await bridge.waitForDelivery(proofs);
+});
+
+test("counts only its own fees, for a day, under a limit on the range of logs", async (context) => {
+  const { account, provider, deliverMessage, restoreFloor } = await createFixture(context);
+  await deliverMessage();
+  await client.mine({ blocks: 25 });
+  await (await createFixture(context)).deliverMessage();
+  await deliverMessage();
+  const refuseRange = createErrorReply(-32600, "the block range exceeds 10");
+  provider.behavior = (exchange) => {
+    const isRefused =
+      exchange.request.method === "eth_getLogs" && countBlocks(exchange.request) > 10;
+    return (isRefused ? refuseRange : forwardRequest)(exchange);
+  };
+  assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
+  provider.behavior = forwardRequest;
+  const balance = await client.getBalance(account);
+  assert.equal(await restoreFloor(Date.now() + 1.01 * DAY_MS), (balance * 80n) / 100n);
+});
+
+test("delivers, and warns, if the endpoint serves no logs", async (context) => {
+  const { provider, deliverMessage } = await createFixture(context);
+  const refuseMethod = createErrorReply(-32601, "the method does not exist");
+  provider.behavior = (exchange) =>
+    (exchange.request.method === "eth_getLogs" ? refuseMethod : forwardRequest)(exchange);
+  assert.doesNotMatch((await deliverMessage()).output, /may omit/);
+  assert.match((await deliverMessage()).output, /may omit fees of the last day.*does not exist/);
+});
+
+test("takes no outage of the endpoint for a day without fees", async (context) => {
+  const { provider, deliverMessage, restoreFloor } = await createFixture(context);
+  await deliverMessage();
+  provider.behavior = (exchange) => {
+    if (exchange.request.method === "eth_getLogs") provider.behavior = FAULTS.htmlWithStatus502;
+    return forwardRequest(exchange);
+  };
+  await assert.rejects(restoreFloor(), /HTTP request failed/);
+});
+
+test("counts a reverted transaction after a restart that erases the state directory", {
+  todo: "expected to fail: it has no log, and no method lists an account's transactions",
+}, async (context) => {
+  const { account, restoreFloor } = await createFixture(context);
+  const call = { account, to: bridge.inbox.address, data: "0xffffffff", gas: 100_000n } as const;
+  await bridge.destination.waitForReceipt(client.sendTransaction(call));
+  assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
+});
