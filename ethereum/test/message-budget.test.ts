@@ -1,4 +1,4 @@
-/** A relayer whose state directory is empty reads its fees of the last day from the chain. */
+/** A relayer whose state directory is empty or unusable. */
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -8,9 +8,15 @@ import { createFileScope, createTemporaryDirectory } from "../../clients/test-su
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { Endpoint } from "../src/endpoint.ts";
 import { Budget } from "../src/relayer/messages/budget.ts";
+import { WINDOW_SIZE } from "../src/relayer/messages/queue.ts";
 import { SpendingHistory } from "../src/relayer/messages/spending.ts";
 import { createRpcClient } from "../src/rpc.ts";
-import { createBridgeFixture, PAYLOADS } from "../test-support/bridge-fixture.ts";
+import {
+  createBridgeFixture,
+  encodeGasAttribute,
+  PAYLOADS,
+  PENDING,
+} from "../test-support/bridge-fixture.ts";
 import {
   createErrorReply,
   FAULTS,
@@ -18,7 +24,7 @@ import {
   type RpcRequest,
   startProvider,
 } from "../test-support/provider.ts";
-import { writeTemporaryFile } from "../test-support/service.ts";
+import { type Options, writeTemporaryFile } from "../test-support/service.ts";
 
 const DAY_MS = 86_400_000;
 const BALANCE = parseEther("0.01");
@@ -39,7 +45,8 @@ async function createFixture(context: TestContext) {
   await setBalance(BALANCE);
   const provider = await startProvider(context, bridge.destination.url);
   const options = { "private-key-file": writeTemporaryFile(context, key), "rpc-url": provider.url };
-  const startRelayer = () => bridge.startRelayer(options, context);
+  const startRelayer = (others: Options = {}) =>
+    bridge.startRelayer({ ...options, ...others }, context);
   const deliverMessage = async () => {
     await bridge.sendMessage(PAYLOADS.accept);
     const [proofs, relayer] = [await bridge.finalizeMessages(), startRelayer()];
@@ -126,4 +133,25 @@ test("counts a reverted transaction after a restart that erases the state direct
   const call = { account, to: bridge.inbox.address, data: "0xffffffff", gas: 100_000n } as const;
   await bridge.destination.waitForReceipt(client.sendTransaction(call));
   assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
+});
+
+test("delivers past a full window of messages above its budget if the state directory is unusable", async (context) => {
+  const { setBalance, startRelayer } = await createFixture(context);
+  for (const _ of listIntegers(0, WINDOW_SIZE + 2))
+    await bridge.sendMessage(PAYLOADS.accept, [encodeGasAttribute(5_000_000n)]);
+  const expensive = await bridge.finalizeMessages();
+  await bridge.sendMessage(PAYLOADS.accept);
+  const cheap = await bridge.finalizeMessages();
+  const { baseFeePerGas } = await client.getBlock();
+  const gasPrice = 2n * (baseFeePerGas ?? 0n) + (await client.estimateMaxPriorityFeePerGas());
+  // A tenth of this balance per day pays for 40,000 gas per second.
+  await setBalance(gasPrice * 40_000n * 864_000n);
+  startRelayer({
+    "max-message-gas": 6_000_000,
+    "state-directory": join(writeTemporaryFile(context, ""), "state"),
+  });
+  await bridge.waitForDelivery(cheap);
+  assert.equal(await bridge.getStatus(expensive[0]), PENDING);
+  await setBalance(parseEther("1000000"));
+  await bridge.waitForDelivery(expensive);
 });

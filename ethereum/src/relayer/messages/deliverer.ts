@@ -86,7 +86,7 @@ export class Deliverer {
           if (pending.length > 0 && eligible.length === 0) batch = [];
           if (eligible.length === 0) return undefined;
           const minGas = Math.min(...eligible.map(computeMessageGas));
-          const affordableGas = await this.getAffordableGas(state, minGas);
+          const affordableGas = await this.getAffordableGas(state, minGas, eligible);
           const selected = eligible
             .filter((message) => budget.isStored || computeMessageGas(message) <= affordableGas)
             .slice(0, maxSize)
@@ -134,15 +134,20 @@ export class Deliverer {
     return messages.filter(({ nonce }) => nonces.has(nonce));
   }
 
-  /** Throws `budget_exhausted` if no transaction of `minGas` may be sent. */
-  async getAffordableGas({ block, baseFee }: AccountState, minGas: number): Promise<number> {
-    const { budget, rpc, sender } = this.#route;
+  /** Throws `budget_exhausted` if no transaction of `minGas` may be sent. An unstored budget postpones the `messages` above it. */
+  async getAffordableGas(
+    { block, baseFee }: AccountState,
+    minGas: number,
+    messages: readonly Message[] = [],
+  ): Promise<number> {
+    const { budget, queue, rpc, sender } = this.#route;
     const [balance, priorityFee] = await Promise.all([
       readConfirmed("the balance", () => rpc.getBalance({ address: sender.address, ...block })),
       getSuggestedFee(rpc),
     ]);
     const allowance = budget.computeAllowance(balance, Date.now());
     const gas = Number(allowance / (2n * baseFee + priorityFee + 1n));
+    if (!budget.isStored) queue.postponeMessages(messages, gas);
     // Without a stored budget, each restart would repeat an overshoot.
     if (budget.isStored ? allowance > 0n : gas >= minGas) return gas;
     const advice = budget.isStored

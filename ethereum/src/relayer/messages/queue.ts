@@ -2,6 +2,7 @@
  * The final messages that wait for delivery. It is a cache of both gateways, so a restart, a
  * reorganization or another relayer cannot make it lose a message.
  */
+import { computeMessageGas } from "./batch.ts";
 import { createDeferral, type Deferral } from "./deferral.ts";
 import type { DestinationGateway } from "./destination.ts";
 import type { Message } from "./message.ts";
@@ -31,6 +32,8 @@ export class MessageQueue {
   readonly #skippedNonces = new Set<number>();
   #messages = new Map<number, Message>();
   #deferrals = new Map<number, Deferral>();
+  /** The gas of each message that the budget did not cover. */
+  #postponedGas = new Map<number, number>();
   #firstNonce = 0;
   #fullScanTimeMs = -Infinity;
   #pendingCount = 0;
@@ -57,6 +60,14 @@ export class MessageQueue {
   /** Keeps the message with `nonce`, whose block or delivery has failed, from delaying others. */
   deferMessage(nonce: number, error: unknown): void {
     this.#deferrals.set(nonce, createDeferral(error, this.#deferrals.get(nonce)));
+  }
+
+  /** Moves those of `messages` that exceed `maxGas` behind all others, cheapest first, until it covers them. */
+  postponeMessages(messages: readonly Message[], maxGas: number): void {
+    for (const message of messages)
+      this.#postponedGas.set(message.nonce, computeMessageGas(message));
+    for (const [nonce, gas] of this.#postponedGas)
+      if (gas <= maxGas) this.#postponedGas.delete(nonce);
   }
 
   /** Throws the cause if a pending message is deferred. */
@@ -87,7 +98,8 @@ export class MessageQueue {
     const isFullScan = timeMs - this.#fullScanTimeMs > FULL_SCAN_INTERVAL_MS;
     const startNonce = isFullScan ? 0 : Math.max(this.#firstNonce - REWIND_NONCE_COUNT, 0);
     const [messages, deferrals] = [new Map<number, Message>(), new Map<number, Deferral>()];
-    const freshNonces: number[] = [];
+    const postponedGas = new Map<number, number>();
+    const undeferredNonces: number[] = [];
     let [firstNonce, pendingCount] = [nextNonce, 0];
     for await (const nonce of this.#destination.iteratePending(startNonce, nextNonce)) {
       if (this.#skippedNonces.has(nonce)) continue;
@@ -96,18 +108,34 @@ export class MessageQueue {
       const [message, deferral] = [this.#messages.get(nonce), this.#deferrals.get(nonce)];
       if (message) messages.set(nonce, message);
       if (deferral) deferrals.set(nonce, deferral);
-      else if (freshNonces.length < WINDOW_SIZE) freshNonces.push(nonce);
+      else undeferredNonces.push(nonce);
+      const gas = this.#postponedGas.get(nonce);
+      if (gas !== undefined) postponedGas.set(nonce, gas);
       if (pendingCount - deferrals.size === MAX_SCAN_COUNT) break;
     }
-    [this.#messages, this.#deferrals] = [messages, deferrals];
+    [this.#messages, this.#deferrals, this.#postponedGas] = [messages, deferrals, postponedGas];
     [this.#firstNonce, this.#pendingCount] = [firstNonce, pendingCount];
     if (isFullScan) this.#fullScanTimeMs = timeMs;
     const dueNonces = [...deferrals]
       .filter(([, { endTimeMs }]) => endTimeMs <= timeMs)
       .sort(([, left], [, right]) => left.endTimeMs - right.endTimeMs)
-      .slice(0, WINDOW_SIZE)
       .map(([nonce]) => nonce);
-    return { freshNonces, dueNonces };
+    return {
+      freshNonces: this.#selectWindow(undeferredNonces),
+      dueNonces: this.#selectWindow(dueNonces),
+    };
+  }
+
+  /** Returns `WINDOW_SIZE` of `nonces`, in their order. It keeps no proof of the other postponed messages. */
+  #selectWindow(nonces: readonly number[]): number[] {
+    const getGas = (nonce: number): number => this.#postponedGas.get(nonce) ?? 0;
+    const ranking = nonces.toSorted((left, right) => getGas(left) - getGas(right));
+    const window = new Set(ranking.splice(0, WINDOW_SIZE));
+    // Loading a message ends its deferral.
+    for (const nonce of ranking)
+      if (this.#postponedGas.has(nonce) && !this.#deferrals.has(nonce))
+        this.#messages.delete(nonce);
+    return nonces.filter((nonce) => window.has(nonce));
   }
 
   /**
