@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use pelagic_crypto::sha256::Sha256;
 use pelagic_types::bytes::{Bytes, Hash};
 use serde::{Deserialize, Serialize};
-use tar::{Archive, Builder, EntryType, Header};
+use tar::{Archive, Builder, EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
 use zeroize::Zeroizing;
 
 use crate::data_files::list_data_files;
@@ -28,6 +29,8 @@ const TRANSFER_FILE: &str = "transfer-v1.json";
 const MAX_SECRET_SIZE: u64 = 1 << 20;
 /// The blobs that peers store too, and serve. Any other one, such as evidence or a transcript, may be the only copy.
 const REPLICATED_BLOB_PREFIXES: [&str; 4] = ["committee-", "entry-", "log-", "sharing-"];
+/// The files of the history that identify the variants which this validator has served. No peer has them.
+const LOCAL_HISTORY_NAMES: [&str; 3] = ["digests-v1.bin", "originals-v1.bin", "variants"];
 const READ_SIZE: usize = 256 * BLOCK_SIZE;
 
 /// The content of [`TRANSFER_FILE`]. Version 0.4.0 writes only `transfer_id`.
@@ -69,16 +72,23 @@ fn list_sent_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
 /// Returns whether a validator fetches the corrupt parts of the file `name` from its peers, or does without them.
 fn is_replaceable(name: &Path) -> bool {
     let file_name = name.file_name().unwrap_or_default().to_string_lossy();
-    name.starts_with(HISTORY_DIRECTORY)
+    name.strip_prefix(HISTORY_DIRECTORY)
+        .is_ok_and(|name| !LOCAL_HISTORY_NAMES.iter().any(|local| name.starts_with(local)))
         || name.starts_with("blobs")
             && REPLICATED_BLOB_PREFIXES.iter().any(|prefix| file_name.starts_with(prefix))
 }
 
 /// Hashes the size of a file and its blocks that are not all zeros, since two file systems may differ in its holes.
-/// `read_at` gets them from the disk, and so does the next read.
-fn compute_file_digest(
+/// They come from the disk, and so does the next read.
+fn compute_file_digest(path: &Path) -> Result<[u8; 32], FileError> {
+    scan_file(path, DiskFile::read_exact_at, |_| {})
+}
+
+/// Like [`compute_file_digest`], with `read_at`. It passes the range of each hashed block to `visit_block`.
+fn scan_file(
     path: &Path,
     read_at: impl Fn(&DiskFile, &mut [u8], u64) -> Result<(), FileError>,
+    mut visit_block: impl FnMut(Range<u64>),
 ) -> Result<[u8; 32], FileError> {
     let file = Disk::REAL.open_for_reading(path)?;
     file.evict_cached_blocks(0..0);
@@ -93,6 +103,7 @@ fn compute_file_digest(
         for (block, offset) in content.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
             if block.iter().fold(0, |union, byte| union | byte) != 0 {
                 hasher = hasher.chain(offset.to_be_bytes()).chain(block);
+                visit_block(offset..offset + block.len() as u64);
             }
         }
     }
@@ -100,34 +111,80 @@ fn compute_file_digest(
     Ok(hasher.finalize())
 }
 
-/// Reads `file` from `offset` without an end, with zeros for its unreadable blocks.
+/// Reads the `extents` of `file`, from the last to the first, with zeros for its unreadable blocks.
 struct DamagedFileReader {
     file: DiskFile,
-    offset: u64,
+    extents: Vec<Range<u64>>,
 }
 
 impl Read for DamagedFileReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read_readable_blocks(buffer, self.offset).map_err(io::Error::other)?;
-        self.offset += buffer.len() as u64;
-        Ok(buffer.len())
+        while self.extents.pop_if(|extent| extent.is_empty()).is_some() {}
+        let Some(extent) = self.extents.last_mut() else { return Ok(0) };
+        let size = (extent.end - extent.start).min(buffer.len() as u64);
+        self.file
+            .read_readable_blocks(&mut buffer[..size as usize], extent.start)
+            .map_err(io::Error::other)?;
+        extent.start += size;
+        Ok(size as usize)
     }
+}
+
+/// Like [`send_file`], with holes for the unreadable blocks. `tar` builds a sparse entry only of a file that it reads itself.
+fn send_damaged_file(
+    builder: &mut Builder<impl Write>,
+    path: &Path,
+    name: &Path,
+) -> Result<[u8; 32], FileError> {
+    let (metadata, mut extents) = (path.metadata().add_context("read", path)?, Vec::<Range<u64>>::new());
+    let digest = scan_file(
+        path,
+        |file, buffer, offset| file.read_readable_blocks(buffer, offset).map(drop),
+        |block| match extents.last_mut() {
+            Some(last) if last.end == block.start => last.end = block.end,
+            _ => extents.push(block),
+        },
+    )?;
+    // An empty extent marks the end of a trailing hole.
+    if extents.last().is_none_or(|last| last.end < metadata.len()) {
+        extents.push(metadata.len()..metadata.len());
+    }
+    let mut header = Header::new_gnu();
+    header.set_metadata(&metadata);
+    header.set_entry_type(EntryType::GNUSparse);
+    header.set_size(extents.iter().map(|extent| extent.end - extent.start).sum());
+    let mut unlisted = extents.iter();
+    let mut list_extents = |entries: &mut [GnuSparseHeader]| {
+        for (entry, extent) in entries.iter_mut().zip(&mut unlisted) {
+            entry.set_offset(extent.start);
+            entry.set_length(extent.end - extent.start);
+        }
+        unlisted.len() > 0
+    };
+    let (gnu_header, mut extensions) = (header.as_gnu_mut().expect("it is a GNU header"), Vec::<u8>::new());
+    gnu_header.set_real_size(metadata.len());
+    let mut is_extended = list_extents(&mut gnu_header.sparse);
+    gnu_header.set_is_extended(is_extended);
+    while is_extended {
+        let mut extension = GnuExtSparseHeader::new();
+        is_extended = list_extents(&mut extension.sparse);
+        extension.set_is_extended(is_extended);
+        extensions.extend(extension.as_bytes());
+    }
+    extents.reverse();
+    let reader = DamagedFileReader { file: Disk::REAL.open_for_reading(path)?, extents };
+    builder.append_data(&mut header, name, extensions.as_slice().chain(reader)).add_context("send", path)?;
+    Ok(digest)
 }
 
 /// Appends the file at `path` as `name`, and returns its digest. If it [`is_replaceable`], its unreadable blocks become
 /// zeros, which the validator finds by their checksums.
 fn send_file(builder: &mut Builder<impl Write>, path: &Path, name: &Path) -> Result<[u8; 32], FileError> {
-    match compute_file_digest(path, DiskFile::read_exact_at) {
+    match compute_file_digest(path) {
         Ok(digest) => builder.append_path_with_name(path, name).add_context("send", path).map(|()| digest),
         Err(error) if error.is_unreadable() && is_replaceable(name) => {
             tracing::warn!(%error, "sending zeros for the unreadable blocks; the validator repairs this file on the new host");
-            let (metadata, mut header) = (path.metadata().add_context("read", path)?, Header::new_gnu());
-            header.set_metadata(&metadata);
-            let reader = DamagedFileReader { file: Disk::REAL.open_for_reading(path)?, offset: 0 };
-            builder.append_data(&mut header, name, reader.take(metadata.len())).add_context("send", path)?;
-            compute_file_digest(path, |file, buffer, offset| {
-                file.read_readable_blocks(buffer, offset).map(drop)
-            })
+            send_damaged_file(builder, path, name)
         }
         Err(error) => Err(error),
     }
@@ -138,7 +195,7 @@ pub fn verify_readability(directory: &Path) -> Result<(), FileError> {
     let mut paths = list_sent_files(directory)?;
     paths.retain(|path| !path.strip_prefix(directory).is_ok_and(is_replaceable));
     // The validator may delete or shorten a file meanwhile.
-    let mut errors = paths.iter().filter_map(|path| compute_file_digest(path, DiskFile::read_exact_at).err());
+    let mut errors = paths.iter().filter_map(|path| compute_file_digest(path).err());
     errors.find(FileError::is_unreadable).map_or(Ok(()), Err)
 }
 
@@ -216,7 +273,7 @@ pub fn read_archive(
 ) -> Result<(), StorageError> {
     unpack_files(input, directory)?;
     let record: TransferRecord = read_json_file(&directory.join(TRANSFER_FILE))?;
-    let hash_file = |path: &Path, _: &Path| compute_file_digest(path, DiskFile::read_exact_at);
+    let hash_file = |path: &Path, _: &Path| compute_file_digest(path);
     if record.digest.is_some() && record.digest != Some(record.compute_digest(directory, hash_file)?) {
         let reason =
             "the copy differs from the old host's files; check the channel, and both hosts' memory and disks";

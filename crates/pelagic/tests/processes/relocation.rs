@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
@@ -441,7 +441,11 @@ fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_
         "blobs/archive-000000000009-0000",
         "blobs/offense-000000000007-0003-vote",
         "blobs/conflict-3",
+        "history/digests-v1.bin",
+        "history/originals-v1.bin",
+        "history/variants/variants-1",
     ] {
+        fs::create_dir_all(directory.join(name).parent().unwrap()).unwrap();
         fs::write(directory.join(name), "BAD-SECTOR").unwrap();
         assert_failure(&run_on_bad_disk(&network), name);
         assert!(!directory.join("fence.json").exists(), "{name}");
@@ -456,8 +460,21 @@ fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_
     for path in &paths {
         fs::File::options().write(true).open(path).unwrap().write_all_at(b"BAD-SECTOR", 0).unwrap();
     }
+    // It has more extents than one header lists, and ends with a hole.
+    let sparse_name = "history/duplicates-v1.bin";
+    let sparse_file = fs::File::options().write(true).open(directory.join(sparse_name)).unwrap();
+    sparse_file.write_all_at(b"BAD-SECTOR", 0).unwrap();
+    (1..=40).for_each(|index| sparse_file.write_all_at(b"data", index << 20).unwrap());
+    sparse_file.set_len(64 << 20).unwrap();
+    let mut expected = fs::read(directory.join(sparse_name)).unwrap();
+    expected[..4096].fill(0);
+    paths.push(directory.join(sparse_name));
     let output = run_on_bad_disk(&network);
     assert!(output.status.success(), "{output:?}");
+    let received_path = new_node.data_directory.join(sparse_name);
+    assert!(fs::read(&received_path).unwrap() == expected);
+    let allocated_size = received_path.metadata().unwrap().blocks() * 512;
+    assert!(allocated_size < 8 << 20, "the holes take {allocated_size} bytes");
     assert_eq!(
         String::from_utf8_lossy(&output.stderr).matches("unreadable").count(),
         paths.len(),
