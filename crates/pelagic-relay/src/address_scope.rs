@@ -1,9 +1,11 @@
 //! Decides which addresses a discovered validator may have (U6).
 //!
 //! A member chooses its own URL, so it could name a service of the relay's network. Such an address is allowed only if
-//! the committee itself lives in that network or on one host, which a dishonest third cannot pretend.
+//! the committee itself lives in that network or on one host, which a dishonest third cannot pretend. If the committee
+//! has fixed addresses, it must be one of those.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -76,6 +78,7 @@ fn find_scope(address: IpAddr) -> Option<Scope> {
 
 /// Returns the scope of a committee with the `peer_addresses`, or `None` if too few of them resolve.
 pub(crate) async fn resolve_committee_scope(mut peer_addresses: Vec<String>) -> Option<CommitteeScope> {
+    let fixed_hosts = list_fixed_hosts(&peer_addresses);
     fastrand::shuffle(&mut peer_addresses);
     let sample_size = peer_addresses.len().min(SAMPLE_SIZE);
     let unsampled = peer_addresses.split_off(sample_size);
@@ -90,11 +93,25 @@ pub(crate) async fn resolve_committee_scope(mut peer_addresses: Vec<String>) -> 
         Scope::Private => {
             // In a sample, the dishonest members often exceed a third, and could widen the networks.
             members.extend(resolve_hosts(unsampled).await);
-            CommitteeScope::Private(
-                [true, false].into_iter().filter_map(|is_ipv4| find_network(&members, is_ipv4)).collect(),
-            )
+            let networks = Vec::from_iter(
+                [true, false].into_iter().filter_map(|is_ipv4| find_network(&members, is_ipv4)),
+            );
+            let is_inside = |host: &IpAddr| networks.iter().any(|network| network.contains(host));
+            CommitteeScope::Private(match fixed_hosts {
+                Some(hosts) => hosts.into_iter().filter(is_inside).map(IpNet::from).collect(),
+                None => networks,
+            })
         }
     })
+}
+
+/// Returns the IP addresses among `peer_addresses`, if those are over two thirds. Only a roster changes them, whereas the
+/// owner of a host name can point it at any host.
+fn list_fixed_hosts(peer_addresses: &[String]) -> Option<BTreeSet<IpAddr>> {
+    let hosts =
+        Vec::from_iter(peer_addresses.iter().filter_map(|address| address.parse::<SocketAddr>().ok()));
+    (3 * hosts.len() > 2 * peer_addresses.len())
+        .then(|| hosts.iter().map(|host| host.ip().to_canonical()).collect())
 }
 
 /// Returns the addresses of each of `hosts` that resolves within [`LOOKUP_TIMEOUT`].
@@ -172,10 +189,30 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue")]
     async fn member_of_a_private_committee_cannot_name_another_host_of_its_network() {
         let scope = resolve_committee_scope(vec!["10.0.0.1:1".into(); 4]).await.unwrap();
+        assert!(!scope.allows_address("10.0.0.2".parse().unwrap()));
+    }
+
+    /// Expected to fail: "Discovery in a private network" in docs/known-issues.md.
+    #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn member_cannot_name_another_host_by_its_peer_address() {
+        let peer_addresses = ["10.0.0.1:1", "10.0.0.1:2", "10.0.0.1:3", "10.0.0.2:1"].map(String::from);
+        let scope = resolve_committee_scope(peer_addresses.into()).await.unwrap();
         assert!(!scope.allows_address("10.0.0.2".parse().unwrap()), "known issue");
+    }
+
+    #[test]
+    fn committee_with_host_names_has_a_network_and_no_fixed_hosts() {
+        assert_eq!(list_fixed_hosts(&["10.0.0.1:1", "10.0.0.2:1", "a:1", "b:1"].map(String::from)), None);
+        for (addresses, expected) in [
+            ("10.0.0.1 10.0.0.2 10.0.0.3", "10.0.0.0/24"),
+            ("fd00::1 fd00:0:0:1::1 fd00::2 10.0.0.1", "fd00::/63"),
+        ] {
+            let members = Vec::from_iter(addresses.split(' ').map(|address| vec![address.parse().unwrap()]));
+            assert_eq!(find_network(&members, expected.contains('.')), expected.parse().ok());
+        }
     }
 
     #[tokio::test]
@@ -183,8 +220,14 @@ mod tests {
         for (addresses, expected) in [
             ("127.0.0.1:1 127.0.0.1:2 [::1]:3 192.0.2.1:1", Some(Loopback)),
             ("127.0.0.1:1 10.0.0.1:1 10.0.0.2:1 invalid", Some(create_private_scope(""))),
-            ("10.0.0.1:1 10.0.0.2:1 10.0.0.3:1 invalid", Some(create_private_scope("10.0.0.0/24"))),
-            ("[fd00::1]:1 [fd00:0:0:1::1]:1 [fd00::2]:1 10.0.0.1:1", Some(create_private_scope("fd00::/63"))),
+            (
+                "10.0.0.1:1 10.0.0.2:1 10.0.0.3:1 invalid",
+                Some(create_private_scope("10.0.0.1/32 10.0.0.2/32 10.0.0.3/32")),
+            ),
+            (
+                "[fd00::1]:1 [fd00:0:0:1::1]:1 [fd00::2]:1 10.0.0.1:1",
+                Some(create_private_scope("fd00::1/128 fd00::2/128 fd00:0:0:1::1/128")),
+            ),
             ("127.0.0.1:1 10.0.0.1:1 192.0.2.1:1 192.0.2.2:1", Some(Public)),
             ("127.0.0.1:1 invalid invalid invalid", None),
         ] {

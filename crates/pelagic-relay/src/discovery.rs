@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,8 @@ const MIN_COMPLETE_COUNT: usize = SAMPLE_SIZE / 2;
 const REFRESH_INTERVALS: (Duration, Duration) = (Duration::from_secs(600), Duration::from_secs(10));
 /// Limits both downloads of one refresh together.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The shortest time between two warnings about a skipped validator.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// How many random URLs of one answer are verified.
 const SAMPLE_SIZE: usize = 32;
 const MAX_CANDIDATE_COUNT: usize = 256;
@@ -46,6 +49,7 @@ pub(crate) struct Discovery {
     path: PathBuf,
     candidates: Mutex<Candidates>,
     last_addition_time: Mutex<Instant>,
+    last_warning_time: Arc<Mutex<Option<Instant>>>,
 }
 
 /// URLs that members of `epoch` have signed, and earlier ones if those are few.
@@ -134,6 +138,7 @@ impl Discovery {
             path,
             candidates: Mutex::new(candidates.unwrap_or_default()),
             last_addition_time: Mutex::new(Instant::now()),
+            last_warning_time: Arc::default(),
         }
     }
 
@@ -175,12 +180,16 @@ impl Discovery {
         let endpoint = fastrand::choice(Vec::from_iter(endpoints.filter(is_unused)))?;
         *self.last_addition_time.lock() = now;
         let scope = candidates.scope.clone().unwrap_or_default();
-        Some(
-            store.upstreams.add_upstream(
-                endpoint.restrict_addresses(move |address| scope.allows_address(address)),
-                true,
-            ),
-        )
+        let (url, last_warning_time) = (endpoint.to_string(), Arc::clone(&self.last_warning_time));
+        let is_allowed = move |address: IpAddr| {
+            let (is_allowed, mut last_time) = (scope.allows_address(address), last_warning_time.lock());
+            if !is_allowed && last_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+                *last_time = Some(Instant::now());
+                tracing::warn!(url, %address, "discovery skips a validator outside the committee's addresses; list it with --upstream");
+            }
+            is_allowed
+        };
+        Some(store.upstreams.add_upstream(endpoint.restrict_addresses(is_allowed), true))
     }
 
     /// Learns the client URLs that `upstream` knows, in each epoch and at intervals.
@@ -347,7 +356,7 @@ mod tests {
         for (mut file, expected) in [
             (
                 json!({"urls": ["http://10.0.0.1:1", "https://10.0.0.2", "http://10.0.0.3", "http://[fd00::1]"]}),
-                CommitteeScope::Private(vec!["10.0.0.0/24".parse().unwrap()]),
+                CommitteeScope::Private((1..=3).map(|host| IpAddr::from([10, 0, 0, host]).into()).collect()),
             ),
             (
                 json!({"urls": ["http://127.0.0.1:1", "http://192.0.2.1", "http://192.0.2.2"]}),
