@@ -122,6 +122,16 @@ impl DigestFile {
         Ok(replaced.map(|(entry, _)| entry).collect())
     }
 
+    /// Returns whether `certificate` has the intact digest of its height, or else, without one, valid signatures.
+    pub(crate) fn confirms_certificate(&self, certificate: &Certificate) -> Result<bool, HistoryError> {
+        let (height, bytes) = (certificate.body.height, certificate.encode());
+        let entry = self.read_entries(height, 1)?[0];
+        Ok(match has_checksum(height, entry) {
+            true => entry == compute_digest(height, &bytes),
+            false => self.verify_certificates([&bytes[..]]),
+        })
+    }
+
     /// Adds the checksum to each of `entries` that release 0.4.0 has written for another variant of its certificate. Such an
     /// entry is no garbage, since another of its sector matches, and has no flipped bit, since at most two bytes match.
     fn convert_legacy_variants(

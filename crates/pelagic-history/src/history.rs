@@ -98,13 +98,9 @@ impl History {
         &self.contents.directory.anchor
     }
 
-    /// Writes each certificate whose height is missing, in any order, without an `fsync`.
+    /// Writes each certificate whose height is missing, or the variant that it has had (H9), in any order, without an `fsync`.
     pub fn insert(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
-        self.get_writer()?.insert_certificates(
-            certificates,
-            |height| self.is_settled(height),
-            |height| self.is_sealed(height),
-        )
+        self.get_writer()?.insert_certificates(certificates, |height| self.is_settled(height))
     }
 
     /// Inserts the result of [`Self::select_unchanged`].

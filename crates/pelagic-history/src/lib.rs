@@ -12,6 +12,7 @@
 //! | `record_file` | A file's layout, and reads of it. No lock. |
 //! | `growing_file` | Writes in place, and the copies that they need |
 //! | `segment_files` | The seals of ended epochs, and their variants |
+//! | `duplicates` | A second copy of each recent record, which keeps its variant through a repair |
 //! | `originals` | The earlier digests of the heights that a repair has given other bytes |
 //! | `retention` | The first height that a pruned relay keeps |
 //! | `recovery` | Opening |
@@ -25,8 +26,8 @@
 //! - H5: a block of the record file is written only while each synced record in it has a second durable copy.
 //! - H6: no write changes an unreadable record, unless its certificate is known. The error may be transient.
 //! - H7: [`History::insert_unchanged`] gives a sealed or pruned height only the bytes that it has had.
-//! - H8: [`History::visit_unchanged_range`] returns no other bytes for a height of an ended epoch, whatever was inserted,
-//!   unless the repair preceded the seal, and that lacks the earlier bytes.
+//! - H8: [`History::visit_unchanged_range`] returns no other bytes for a synced or sealed height, whatever was inserted.
+//! - H9: an insertion stores the valid duplicate of a height instead of another variant.
 //!
 //! # Recovery
 //! The checkpoint lists ranges that were durable when it was written. [`History::open`] restores damaged records from
@@ -39,6 +40,7 @@ mod checkpoint;
 mod contents;
 mod digests;
 mod directory;
+mod duplicates;
 mod error;
 mod growing_file;
 mod history;

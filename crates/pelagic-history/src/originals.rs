@@ -1,8 +1,8 @@
-//! The file `originals-v1.bin`: for each height that a repair has given other bytes, the height and its [`Original`].
+//! The file `originals-v1.bin`: for each height that a repair has given other bytes, the height and its earlier digest.
 //!
 //! A validator needs some certificate of each height, although no peer may have the variant that its clients have cached.
 //! Such a record is a *substitute* until it has its original's digest again (H8). An entry is durable before its substitute is
-//! written, and is removed only to serve that, so a reader that consults it after reading a record needs no further lock.
+//! written, and is never removed, so a reader that consults it after reading a record needs no further lock.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -16,18 +16,10 @@ use crate::digests::{Digest, has_checksum};
 use crate::directory::Directory;
 
 const FILE_NAME: &str = "originals-v1.bin";
-const ENTRY_SIZE: usize = size_of::<u64>() + size_of::<Digest>() + 1;
-
-/// The record that a substitute has replaced.
-#[derive(Clone, Copy)]
-pub(crate) struct Original {
-    pub(crate) digest: Digest,
-    /// Whether its segment had a seal at the repair. A later seal may lack this variant.
-    pub(crate) was_sealed: bool,
-}
+const ENTRY_SIZE: usize = size_of::<u64>() + size_of::<Digest>();
 
 pub(crate) struct Originals {
-    entries: RwLock<BTreeMap<u64, Original>>,
+    entries: RwLock<BTreeMap<u64, Digest>>,
     /// Whether a substitute, a seal or a file of variants has been written since the last search for originals.
     is_search_due: AtomicBool,
 }
@@ -38,55 +30,37 @@ impl Originals {
         let file = allow_missing(directory.disk.open_for_reading(&directory.path.join(FILE_NAME)))?;
         let (bytes, _) =
             file.map(|file| file.read_readable_content(u64::MAX)).transpose()?.unwrap_or_default();
-        let decode_entry = |[entry @ .., flag]: &[u8; ENTRY_SIZE]| {
+        let decode_entry = |entry: &[u8; ENTRY_SIZE]| {
             let (height, digest) = (u64::from_be_bytes(*entry.first_chunk()?), *entry.last_chunk()?);
-            has_checksum(height, digest).then_some((height, Original { digest, was_sealed: *flag != 0 }))
+            has_checksum(height, digest).then_some((height, digest))
         };
         let entries = BTreeMap::from_iter(bytes.as_chunks().0.iter().filter_map(decode_entry));
         Ok(Self { entries: entries.into(), is_search_due: true.into() })
     }
 
-    pub(crate) fn list_entries(&self, heights: RangeInclusive<u64>) -> BTreeMap<u64, Original> {
-        self.entries.read().range(heights).map(|(height, original)| (*height, *original)).collect()
+    pub(crate) fn list_entries(&self, heights: RangeInclusive<u64>) -> BTreeMap<u64, Digest> {
+        self.entries.read().range(heights).map(|(height, digest)| (*height, *digest)).collect()
     }
 
     /// Durably adds those of the `replaced` records whose height has no earlier one. The caller holds the write lock.
     pub(crate) fn add_entries(
         &self,
         directory: &Directory,
-        replaced: Vec<(u64, Original)>,
+        replaced: Vec<(u64, Digest)>,
     ) -> Result<(), HistoryError> {
         let Some(&(first_height, _)) = replaced.first() else { return Ok(()) };
         let (mut entries, earlier) = (BTreeMap::from_iter(replaced), self.list_entries(0..=u64::MAX));
         entries.extend(&earlier);
         if let height_count @ 1.. = entries.len() - earlier.len() {
-            self.write_entries(directory, entries)?;
+            let bytes = entries.iter().flat_map(|(height, digest)| [height.to_be_bytes(), *digest].concat());
+            directory.replace_file(FILE_NAME, &Vec::from_iter(bytes))?;
+            *self.entries.write() = entries;
             tracing::warn!(
                 first_height,
                 height_count,
                 "storing other variants of lost heights; their URLs answer 503 until the originals are restored"
             );
         }
-        Ok(())
-    }
-
-    /// Durably removes the entries of `heights`. The caller holds the write lock.
-    pub(crate) fn remove_entries(&self, directory: &Directory, heights: &[u64]) -> Result<(), HistoryError> {
-        let mut entries = self.list_entries(0..=u64::MAX);
-        heights.iter().for_each(|height| _ = entries.remove(height));
-        self.write_entries(directory, entries)
-    }
-
-    fn write_entries(
-        &self,
-        directory: &Directory,
-        entries: BTreeMap<u64, Original>,
-    ) -> Result<(), HistoryError> {
-        let bytes = entries.iter().flat_map(|(height, original)| {
-            height.to_be_bytes().into_iter().chain(original.digest).chain([original.was_sealed.into()])
-        });
-        directory.replace_file(FILE_NAME, &Vec::from_iter(bytes))?;
-        *self.entries.write() = entries;
         Ok(())
     }
 

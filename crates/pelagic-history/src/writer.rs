@@ -8,18 +8,20 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pelagic_certificate::{FinalCertificate, compute_final_size};
+use pelagic_certificate::{Certificate, FinalCertificate, compute_final_size};
 
 use self::syncer::Syncer;
 use crate::HistoryError;
 use crate::contents::Contents;
-use crate::digests::DigestFile;
+use crate::digests::{DigestFile, compute_digest};
+use crate::duplicates::DuplicateFile;
 use crate::growing_file::{Caller, Certificates, GrowingFile};
-use crate::originals::{Original, Originals};
+use crate::originals::Originals;
 
 pub(crate) struct Writer {
     contents: Arc<Contents>,
     pub(crate) digests: DigestFile,
+    duplicates: DuplicateFile,
     pub(crate) originals: Originals,
     /// Serializes the writes of records, and the changes of the stored heights. A sync does not take it.
     pub(crate) write_lock: Mutex<()>,
@@ -28,8 +30,16 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub(crate) fn new(contents: Arc<Contents>, digests: DigestFile) -> Result<Self, HistoryError> {
-        let originals = Originals::open(&contents.directory)?;
-        Ok(Self { contents, digests, originals, write_lock: Mutex::new(()), syncer: Syncer::new() })
+        let (duplicates, originals) =
+            (DuplicateFile::open(&contents.directory)?, Originals::open(&contents.directory)?);
+        Ok(Self {
+            contents,
+            digests,
+            duplicates,
+            originals,
+            write_lock: Mutex::new(()),
+            syncer: Syncer::new(),
+        })
     }
 
     /// A height for which `is_settled` holds keeps its earlier digest among the originals, if it gets other bytes.
@@ -37,7 +47,6 @@ impl Writer {
         &self,
         certificates: &[FinalCertificate],
         is_settled: impl Fn(u64) -> bool,
-        is_sealed: impl Fn(u64) -> bool,
     ) -> Result<(), HistoryError> {
         let _write_guard = self.write_lock.lock();
         self.contents.check_sync_state()?;
@@ -54,19 +63,18 @@ impl Writer {
             let heights = run[0].body.height..=run[run.len() - 1].body.height;
             let gaps = Vec::from_iter(self.contents.index.read().get_stored().gaps(&heights));
             for gap in gaps {
-                let missing =
-                    run[(gap.start() - heights.start()) as usize..].iter().take(gap.clone().count());
-                let missing = Vec::from_iter(missing.map(|certificate| certificate.encode()));
+                let offered = &run[(gap.start() - heights.start()) as usize..][..gap.clone().count()];
+                let mut missing = Vec::from_iter(offered.iter().map(|certificate| certificate.encode()));
+                for variant in self.list_lost_variants(gap.clone(), |index| &offered[index])? {
+                    missing[(variant.body.height - gap.start()) as usize] = variant.encode();
+                }
                 let mut replaced = Vec::new();
                 if gap.clone().any(&is_settled) {
                     replaced = self.digests.list_replaced_entries(*gap.start(), &missing)?;
                     replaced.retain(|(height, _)| is_settled(*height));
                 }
                 let has_substitute = !replaced.is_empty();
-                let originals = replaced
-                    .into_iter()
-                    .map(|(height, digest)| (height, Original { digest, was_sealed: is_sealed(height) }));
-                self.originals.add_entries(&self.contents.directory, originals.collect())?;
+                self.originals.add_entries(&self.contents.directory, replaced)?;
                 self.fill_gap(&file, gap, &missing)?;
                 if has_substitute {
                     self.originals.request_search();
@@ -77,7 +85,36 @@ impl Writer {
     }
 
     pub(crate) fn sync_records(&self, caller: Caller) -> Result<(), HistoryError> {
-        self.syncer.sync_records(&self.contents, &self.digests, caller)
+        self.syncer.sync_records(&self.contents, &self.digests, caller)?;
+        if matches!(caller, Caller::Reader) {
+            self.duplicates.free_old_slots(&self.contents);
+        }
+        Ok(())
+    }
+
+    /// Returns the valid duplicates of the missing `heights` that are other variants than those of `get_offered`, which
+    /// takes an index into `heights` (H9). That of a substitute does not count.
+    pub(crate) fn list_lost_variants<'a>(
+        &self,
+        heights: RangeInclusive<u64>,
+        get_offered: impl Fn(usize) -> &'a Certificate,
+    ) -> Result<Vec<Certificate>, HistoryError> {
+        let (originals, mut variants) = (self.originals.list_entries(heights.clone()), Vec::new());
+        for duplicate in self.duplicates.read_duplicates(heights.clone())? {
+            let height = duplicate.body.height;
+            let offered = get_offered((height - heights.start()) as usize);
+            if duplicate != *offered
+                && duplicate.body.block_hash == offered.body.block_hash
+                && duplicate.encode().len() == offered.encode().len()
+                && originals
+                    .get(&height)
+                    .is_none_or(|digest| *digest == compute_digest(height, &duplicate.encode()))
+                && self.digests.confirms_certificate(&duplicate)?
+            {
+                variants.push(duplicate);
+            }
+        }
+        Ok(variants)
     }
 
     /// The caller holds `write_lock`.
@@ -97,6 +134,7 @@ impl Writer {
         }
         let is_written = file.write_records(*gap.start(), certificates)?;
         self.digests.write_digests(*gap.start(), certificates)?;
+        self.duplicates.write_duplicates(&self.contents, *gap.start(), certificates)?;
         if !is_written {
             // The block is written once its other records have been fetched again.
             self.remove_corrupt_records(gap.clone(), &Certificates::new())?;

@@ -195,8 +195,8 @@ fn height_that_release_0_4_0_has_pruned_keeps_its_bytes_under_another_seal() {
     assert_eq!(history.get_ranges(), [1..=100]);
 }
 
-/// Returns a history of 101 heights, in which a repair has replaced the record `own` of height 50 by `substitute`.
-/// `prepare_history` precedes the corruption.
+/// Returns a history of 101 heights, in which a repair has replaced the record `own` of height 50 by `substitute`, since its
+/// duplicate is lost too. `prepare_history` precedes the corruption.
 fn open_with_substitute(
     directory: &Path,
     chain: &TestChain,
@@ -211,6 +211,7 @@ fn open_with_substitute(
     let file = fs::File::options().write(true).open(directory.join(format!("certificates-v1-{size}.bin")));
     file.unwrap().write_all_at(b"corrupt", 49 * (size as u64 + 4) + 30).unwrap();
     drop(history);
+    fs::remove_file(directory.join("duplicates-v1.bin")).unwrap();
     let history = History::open(directory, &chain.anchor).unwrap();
     assert_eq!(history.read_certificate(50).unwrap(), None);
     history.insert(std::slice::from_ref(&substitute)).and_then(|()| history.sync()).unwrap();
@@ -261,10 +262,10 @@ fn stored_variant_replaces_a_substitute_without_any_peer() {
     assert_eq!((count_unchanged(&history), history.read_certificate(50).unwrap()), (101, Some(own)));
 }
 
-/// Neither the seal nor a file of variants has the lost record. Only a height that was sealed must keep its bytes.
+/// Neither the seal nor a file of variants has the lost record.
 #[test]
-fn substitute_of_an_unsealed_height_is_served_once_its_seal_lacks_the_original() {
-    for (was_sealed, expected_count) in [(false, 101), (true, 49)] {
+fn substitute_stays_withheld_if_its_seal_lacks_the_original() {
+    for was_sealed in [false, true] {
         let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
         let sealed = chain.sign_range(1..=100);
         let (seal, records) =
@@ -279,17 +280,17 @@ fn substitute_of_an_unsealed_height_is_served_once_its_seal_lacks_the_original()
         assert_eq!(count_unchanged(&history), 49);
         adopt_seal(&history, &seal, &sealed);
         history.reread_missing_records().unwrap();
-        assert_eq!(count_unchanged(&history), expected_count, "was_sealed {was_sealed}");
+        assert_eq!(count_unchanged(&history), 49, "was_sealed {was_sealed}");
         drop(history);
-        assert_eq!(count_unchanged(&History::open(&directory, &chain.anchor).unwrap()), expected_count);
+        assert_eq!(count_unchanged(&History::open(&directory, &chain.anchor).unwrap()), 49);
     }
 }
 
 #[test]
-fn repair_of_the_running_epoch_takes_any_variant() {
+fn substitute_in_the_running_epoch_is_withheld() {
     let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(200), tempfile::tempdir().unwrap());
     let records = [chain.sign_height(50), chain.sign_variant(50)];
-    assert_eq!(count_unchanged(&open_with_substitute(directory.path(), &chain, records, |_| {})), 101);
+    assert_eq!(count_unchanged(&open_with_substitute(directory.path(), &chain, records, |_| {})), 49);
 }
 
 /// Opens a history in which a repair has replaced a variant of height 50, which no seal lists.
@@ -304,17 +305,13 @@ fn assert_unchanged_bytes(history: &History, chain: &TestChain) {
     history.visit_unchanged_range(50, 1, visit).unwrap();
 }
 
-/// Expected to fail: "A repair can change the variant of an unsealed height" in docs/known-issues.md.
 #[test]
-#[should_panic(expected = "has changed its bytes")]
 fn repaired_height_of_the_running_epoch_keeps_its_bytes() {
     let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(200), tempfile::tempdir().unwrap());
     assert_unchanged_bytes(&open_with_lost_variant(directory.path(), &chain), &chain);
 }
 
-/// Expected to fail: the same known issue.
 #[test]
-#[should_panic(expected = "has changed its bytes")]
 fn height_that_is_repaired_before_its_seal_keeps_its_bytes() {
     let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
     let (history, sealed) = (open_with_lost_variant(directory.path(), &chain), chain.sign_range(1..=100));

@@ -213,6 +213,7 @@ fn immutable_urls_answer_503_for_a_sealed_height_that_a_repair_has_changed() {
             .write_all_at(b"corrupt", (height - 1) * 309 + 50)
             .unwrap();
         assert_eq!(origin.history.read_certificate(height).unwrap(), None);
+        File::create(origin.directory.path().join("duplicates-v1.bin")).unwrap();
         let substitute = chain.sign_variant(height);
         origin.publish_certificates(std::slice::from_ref(&substitute));
 

@@ -173,8 +173,9 @@ impl Chunk {
         if let Some(pair) = find_conflict(&certificates, &records) {
             return Ok(Err(ChunkError::Conflict(Box::new(pair.map(Certificate::clone)))));
         }
-        let earlier = read_variants(store, first)?;
+        let (earlier, lost) = (read_variants(store, first)?, store.list_lost_variants(&certificates)?);
         if earlier.is_empty()
+            && lost.is_empty()
             && !records.iter().any(|record| self.get_heights().contains(&record.body.height))
         {
             let absent = certificates.into_iter().map(FinalCertificate::from_verified_unchecked).collect();
@@ -186,7 +187,11 @@ impl Chunk {
             let record = find_record(height);
             // The file has only a checksum.
             let find_earlier = || earlier.get(&height)?.own.clone().verify_final(anchor).ok();
-            let own = record.cloned().or_else(|| find_earlier().map(FinalCertificate::into_inner));
+            let find_lost = || lost.iter().find(|variant| variant.body.height == height);
+            let own = record
+                .or_else(find_lost)
+                .cloned()
+                .or_else(|| find_earlier().map(FinalCertificate::into_inner));
             let served = match own.filter(|own| *own != sealed) {
                 Some(own) => variants.entry(height).or_insert(Variant { own, sealed }).own.clone(),
                 None => sealed,

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::{fmt, io};
 
+use pelagic_certificate::Certificate;
+
 /// A file beside the records of a history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the field names are self-describing")]
@@ -23,6 +25,10 @@ pub trait SegmentStore {
         limit: usize,
         visit: &mut dyn FnMut(&[u8]),
     ) -> io::Result<usize>;
+    /// Returns the verified other variant that each missing height of the consecutive `certificates` has had, if it is known.
+    fn list_lost_variants(&self, _certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        Ok(Vec::new())
+    }
     /// Returns the contents of `file`, unless it is missing or corrupt.
     fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>>;
     /// Creates or replaces `file` atomically. It is durable on return.

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use pelagic_certificate::TrustAnchor;
+use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_history::History;
 use pelagic_segment::{SegmentFile, SegmentStore};
 use pelagic_types::bytes::Hash;
@@ -278,6 +278,10 @@ impl Store for DataDirectory {
     fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
         let Some(history) = self.get_history() else { return Ok(Vec::new()) };
         history.read_range(from_height, limit).map_err(io::Error::other)
+    }
+
+    fn list_lost_variants(&self, certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        self.get_history().map_or(Ok(Vec::new()), |history| history.list_lost_variants(certificates))
     }
 }
 

@@ -46,7 +46,7 @@ static FILE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
             | (archive | bundle | bundle-common | committee | complaints | completion | conflict | dealing | endorsed | entry
                 | identities | log | offense | sharing | transcript) (-\d+ | -[0-9a-f]{64})+ (-vote | -dealing)?
         ) (-copy | \.longer)?
-        | history/ (certificates-v1-\d+ | (digests | ends | originals | ranges | retained)-v1 | synced-\d) \.bin
+        | history/ (certificates-v1-\d+ | (digests | duplicates | ends | originals | ranges | retained)-v1 | synced-\d) \.bin
         | history/ (seals/seal | variants/variants) -\d+
         | rosters/ \d+
         | secrets/ (

@@ -34,6 +34,10 @@ pub trait Store: Send + Sync {
 
     /// Returns up to `limit` encoded final certificates, contiguous from `from_height`.
     fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>>;
+    /// See [`SegmentStore::list_lost_variants`].
+    fn list_lost_variants(&self, _certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        Ok(Vec::new())
+    }
 }
 
 /// The store with its secrets. Within the validator, only the `safety` module uses those.
@@ -65,6 +69,10 @@ impl SegmentStore for StoredSegments<'_> {
         visit: &mut dyn FnMut(&[u8]),
     ) -> io::Result<usize> {
         Ok(self.0.read_history(from_height, limit)?.iter().map(|record| visit(record)).count())
+    }
+
+    fn list_lost_variants(&self, certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        self.0.list_lost_variants(certificates)
     }
 
     fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>> {

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 
+use pelagic_certificate::Certificate;
 use pelagic_segment::{Seal, SegmentFile, SegmentLayout, SegmentStore};
 use rangemap::RangeInclusiveSet;
 
@@ -78,6 +79,20 @@ impl SegmentStore for History {
         visit: &mut dyn FnMut(&[u8]),
     ) -> io::Result<usize> {
         Ok(self.visit_range(from_height, limit, visit)?)
+    }
+
+    fn list_lost_variants(&self, certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        let (Some(writer), Some(first), Some(last)) =
+            (&self.writer, certificates.first(), certificates.last())
+        else {
+            return Ok(Vec::new());
+        };
+        let mut variants = Vec::new();
+        for gap in self.contents.list_gaps(first.body.height..=last.body.height) {
+            let offered = &certificates[(gap.start() - first.body.height) as usize..];
+            variants.extend(writer.list_lost_variants(gap, |index| &offered[index])?);
+        }
+        Ok(variants)
     }
 
     fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>> {

@@ -7,8 +7,7 @@ use pelagic_segment::list_variant_certificates;
 
 use super::History;
 use crate::HistoryError;
-use crate::digests::compute_digest;
-use crate::originals::Original;
+use crate::digests::{Digest, compute_digest};
 
 impl History {
     /// Like [`Self::visit_range`], but also ends before a substitute.
@@ -23,9 +22,8 @@ impl History {
             let originals = originals
                 .get_or_insert_with(|| self.list_originals(from..=from.saturating_add(limit as u64 - 1)));
             let height = from + count as u64;
-            has_ended |= originals
-                .get(&height)
-                .is_some_and(|original| original.digest != compute_digest(height, record));
+            has_ended |=
+                originals.get(&height).is_some_and(|digest| *digest != compute_digest(height, record));
             if !has_ended {
                 visit(record);
                 count += 1;
@@ -45,14 +43,13 @@ impl History {
     }
 
     /// Replaces each substitute whose original is among the stored variants. The scrub puts it there if a seal lists it,
-    /// since the substitute then differs from its chunk. Gives up an unsealed original that its later seal lacks.
+    /// since the substitute then differs from its chunk.
     pub(super) fn restore_originals(&self) -> Result<(), HistoryError> {
         let writer = self.get_writer()?;
         if !writer.originals.take_search_request() {
             return Ok(());
         }
-        let mut lost_heights = Vec::new();
-        for (height, Original { digest, was_sealed }) in self.list_originals(0..=u64::MAX) {
+        for (height, digest) in self.list_originals(0..=u64::MAX) {
             let record = self.read_range(height, 1)?.pop();
             let substitute = record.filter(|record| compute_digest(height, record) != digest);
             let Some((substitute, chunk)) =
@@ -69,39 +66,18 @@ impl History {
                 writer.discard_corrupt_records(height..=height, &[(height, substitute)].into())?;
                 self.insert(&[original])?;
                 self.sync()?;
-            } else if !was_sealed && self.matches_seal(height)? {
-                tracing::warn!(height, "serving a substitute, since the later seal lacks its original");
-                lost_heights.push(height);
             }
         }
-        if lost_heights.is_empty() {
-            return Ok(());
-        }
-        let _write_guard = writer.write_lock.lock();
-        writer.originals.remove_entries(&self.contents.directory, &lost_heights)
+        Ok(())
     }
 
-    /// Returns whether a stored seal lists the chunk of `height`, and the records and variants have all of that chunk.
-    fn matches_seal(&self, height: u64) -> Result<bool, HistoryError> {
-        let seal = self.read_seal(self.get_segment_layout().compute_segment(height))?;
-        let Some(chunk) = seal.and_then(|seal| seal.find_chunk(height)) else { return Ok(false) };
-        Ok(chunk.check_records(self)?.is_some())
-    }
-
-    pub(super) fn is_sealed(&self, height: u64) -> bool {
-        self.segment_files.has_seal(self.get_segment_layout().compute_segment(height))
-    }
-
-    /// Returns whether a client may have cached `height`, and a seal does, did or may identify its bytes.
+    /// Returns whether a client may have cached `height`.
     pub(super) fn is_settled(&self, height: u64) -> bool {
-        let (layout, index) = (self.get_segment_layout(), self.contents.index.read());
-        let (segment, acknowledged) = (layout.compute_segment(height), index.get_acknowledged());
-        let has_ended =
-            acknowledged.last().is_some_and(|last| segment < layout.count_ended_segments(*last.end()));
-        has_ended && acknowledged.contains(&height) || self.is_sealed(height)
+        let is_synced = self.contents.index.read().get_acknowledged().contains(&height);
+        is_synced || self.segment_files.has_seal(self.get_segment_layout().compute_segment(height))
     }
 
-    fn list_originals(&self, heights: RangeInclusive<u64>) -> BTreeMap<u64, Original> {
+    fn list_originals(&self, heights: RangeInclusive<u64>) -> BTreeMap<u64, Digest> {
         self.writer.as_ref().map(|writer| writer.originals.list_entries(heights)).unwrap_or_default()
     }
 }

@@ -15,6 +15,8 @@ const REREAD_BATCH_SIZE: u64 = 4096;
 
 impl Writer {
     pub(crate) fn reread_missing_records(&self) -> Result<(), HistoryError> {
+        // A full disk must not prevent a repair.
+        let _ = self.duplicates.fill_empty_slots(&self.contents);
         let (files, mut valid) = (self.contents.records.list_files(), RangeInclusiveSet::new());
         for file in files.iter() {
             for heights in self.select_missing_heights(file)? {

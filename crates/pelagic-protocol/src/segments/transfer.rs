@@ -76,6 +76,10 @@ impl SegmentStore for PartialStore<'_> {
         }
     }
 
+    fn list_lost_variants(&self, certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        self.store.list_lost_variants(certificates)
+    }
+
     fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>> {
         self.store.read_file(file)
     }

@@ -98,6 +98,7 @@ fn pruned_relay_refuses_another_variant_until_a_source_has_the_one_that_it_serve
     let expected = std::mem::replace(&mut certificates[49], CHAIN.sign_variant(50)).encode();
     other.publish_certificates(&certificates);
     for (origin, status) in [(&sealing, 200), (&other, 503), (&sealing, 200)] {
+        delete_duplicates(&directory);
         let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&origin.url]));
         wait_until(|| {
             relay.fetch_path("/readyz").status == 200 && fetch_stored_ranges(&relay) == json!([[201, 310]])
@@ -138,6 +139,14 @@ fn start_pruned_relay(options: &RelayOptions) -> RunningRelay {
     relay
 }
 
+/// Makes each height like one that is too old to have a duplicate.
+fn delete_duplicates(directory: &TempDir) {
+    pelagic_files::allow_missing(
+        pelagic_files::Disk::REAL.delete_file(&directory.path().join("history/duplicates-v1.bin")),
+    )
+    .unwrap();
+}
+
 fn flip_bit(path: &Path, offset: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
@@ -155,6 +164,7 @@ fn pruned_relay_keeps_its_bytes_after_losing_its_variants_or_its_seal() {
         drop(history);
         drop(start_pruned_relay(&build_pruned_options(directory.path(), &[&first_origin.url])));
         flip_bit(&directory.path().join("history").join(name), 50);
+        delete_duplicates(&directory);
         if name.starts_with("variants") {
             // A digest of release 0.4.0 has no checksum.
             flip_bit(&directory.path().join("history/digests-v1.bin"), 49 * 8 + 7);
@@ -201,6 +211,7 @@ fn relay_repairs_a_sealed_record_only_with_the_same_bytes() {
             && relay.fetch_path("/v1/segments/index.json").parse_json() == json!({"sealed": [[0, 2]]})
     });
     drop(relay);
+    delete_duplicates(&directory);
     // The second record shows when the relay has tried a repair.
     for height in [50, 52] {
         flip_bit(&directory.path().join("history/certificates-v1-305.bin"), (height - 1) * 309 + 30);
@@ -284,4 +295,22 @@ fn pruned_relay_with_corrupt_digests_verifies_a_range_by_its_seal() {
     wait_until(|| fetch_metric(&relay.url, "pelagic_relay_connected_upstreams") == 1);
     let response = relay.fetch_path("/v1/certificates/50.bin");
     assert_eq!((response.status, response.body.to_vec()), (200, CHAIN.sign_height(50).encode()));
+}
+
+#[test]
+fn relay_restores_an_unsealed_variant_that_no_upstream_has() {
+    let ([first, other], directory) =
+        ([(); 2].map(|()| Origin::start_validator(&CHAIN).0), TempDir::new().unwrap());
+    let mut certificates = CHAIN.sign_range(1..=90);
+    other.publish_certificates(&certificates);
+    certificates[49] = CHAIN.sign_variant(50);
+    first.publish_certificates(&certificates);
+    for origin in [&first, &other] {
+        let relay = RunningRelay::start(&directory, &[&origin.url]);
+        wait_until(|| relay.fetch_path("/v1/certificates/50.bin").status == 200);
+        assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, certificates[49].encode());
+        wait_until(|| fetch_stored_ranges(&relay) == json!([[1, 90]]));
+        drop(relay);
+        flip_bit(&directory.path().join("history/certificates-v1-305.bin"), 49 * 309 + 30);
+    }
 }

@@ -137,6 +137,7 @@ fn validator_withholds_a_substitute_until_its_peers_have_supplied_the_original()
     network.kill_nodes(0..4);
 
     let anchor = pelagic_node::files::read_anchor_file(&network.locate_file(index, "anchor.json")).unwrap();
+    std::fs::remove_file(network.locate_file(index, "data/history/duplicates-v1.bin")).unwrap();
     let history =
         pelagic_history::History::open(network.locate_file(index, "data/history"), &anchor).unwrap();
     history.prune_heights(&[1..=1]).unwrap();

@@ -1,0 +1,104 @@
+//! A repair keeps the variant of an unsealed height (H9).
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_history::History;
+use pelagic_segment::ChunkTrust;
+use pelagic_test_support::{TestChain, encode_certificates};
+
+const DUPLICATES_FILE: &str = "duplicates-v1.bin";
+const SLOT_SIZE: u64 = 382;
+
+/// Stores 101 heights, with a variant at height 50.
+fn create_history(directory: &Path, chain: &TestChain) {
+    let history = History::open(directory, &chain.anchor).unwrap();
+    history.insert(&[chain.sign_variant(50)]).unwrap();
+    history.insert(&chain.sign_range(1..=101)).and_then(|()| history.sync()).unwrap();
+}
+
+fn corrupt_file(path: &Path, offset: u64) {
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"corrupt", offset).unwrap();
+}
+
+fn open_without_height_50(directory: &Path, chain: &TestChain) -> History {
+    let size = chain.sign_height(50).encode().len() as u64;
+    corrupt_file(&directory.join(format!("certificates-v1-{size}.bin")), 49 * (size + 4) + 30);
+    let history = History::open(directory, &chain.anchor).unwrap();
+    assert_eq!(history.read_certificate(50).unwrap(), None);
+    history
+}
+
+fn assert_served_variant(history: &History, chain: &TestChain) {
+    assert_eq!(history.visit_unchanged_range(1, 101, |_| {}).unwrap(), 101);
+    assert_eq!(history.read_certificate(50).unwrap(), Some(chain.sign_variant(50)));
+}
+
+#[test]
+fn repair_stores_the_duplicate_instead_of_another_variant() {
+    for has_digests in [true, false] {
+        let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(200), tempfile::tempdir().unwrap());
+        create_history(directory.path(), &chain);
+        if !has_digests {
+            fs::remove_file(directory.path().join("digests-v1.bin")).unwrap();
+        }
+        let history = open_without_height_50(directory.path(), &chain);
+        history.insert(&[chain.sign_height(50)]).unwrap();
+        assert_served_variant(&history, &chain);
+    }
+}
+
+#[test]
+fn repair_by_a_sealed_chunk_records_the_duplicate_as_a_variant() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    create_history(directory.path(), &chain);
+    let (history, sealed) = (open_without_height_50(directory.path(), &chain), chain.sign_range(1..=100));
+    let (chunk, bytes) =
+        (chain.seal_certificates(&sealed).iterate_chunks().next().unwrap(), encode_certificates(&sealed));
+    let mut rng = RandomGenerator::from_seed([0; 32]);
+    let accepted = chunk.accept_bytes(&history, &chain.anchor, &bytes, ChunkTrust::Seal, &mut rng);
+    history.insert(&accepted.unwrap().unwrap().absent).unwrap();
+    assert_served_variant(&history, &chain);
+    assert!(chunk.read_bytes(&history).unwrap() == Some(bytes));
+}
+
+#[test]
+fn corrupt_duplicate_is_never_stored() {
+    for has_digests in [true, false] {
+        let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+        create_history(directory.path(), &chain);
+        // It is in `committee_root`, so the duplicate still decodes.
+        corrupt_file(&directory.path().join(DUPLICATES_FILE), 49 * SLOT_SIZE + 100);
+        if !has_digests {
+            fs::remove_file(directory.path().join("digests-v1.bin")).unwrap();
+        }
+        let history = open_without_height_50(directory.path(), &chain);
+        history.insert(&[chain.sign_variant(50)]).unwrap();
+        assert_served_variant(&history, &chain);
+    }
+}
+
+#[test]
+fn records_of_an_earlier_release_get_duplicates() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    create_history(directory.path(), &chain);
+    fs::remove_file(directory.path().join(DUPLICATES_FILE)).unwrap();
+    History::open(&directory, &chain.anchor).unwrap().reread_missing_records().unwrap();
+    let history = open_without_height_50(directory.path(), &chain);
+    history.insert(&[chain.sign_height(50)]).unwrap();
+    assert_served_variant(&history, &chain);
+}
+
+#[test]
+fn only_recent_heights_have_duplicates() {
+    let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(3000), tempfile::tempdir().unwrap());
+    let history = History::open(&directory, &chain.anchor).unwrap();
+    for heights in [20_001..=50_000, 1..=20_000] {
+        history.insert(&chain.build_unsigned_range(heights)).and_then(|()| history.sync()).unwrap();
+        let slot_count =
+            directory.path().join(DUPLICATES_FILE).metadata().unwrap().blocks() * 512 / SLOT_SIZE;
+        assert!((6000..6500).contains(&slot_count), "{slot_count}");
+    }
+}
