@@ -138,6 +138,8 @@ class Validator(Host):
         identity = run_shell(
             f"{BINARY} keygen --directory {self.name} --address {host_name}:7400 2>/dev/null"
         )
+        config = self.directory / "node.toml"
+        config.write_text('operator_networks = ["127.0.0.1/32"]\n' + config.read_text())
         self._token = (self.directory / "chain-token").read_text().strip()
         if is_hidden:
             run_shell(f"ip link add private-{index} up type bridge")

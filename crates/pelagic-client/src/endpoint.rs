@@ -65,6 +65,7 @@ const API_ERROR_CODES: &[&str] = &[
 pub struct Endpoint {
     base_url: Arc<BaseUrl>,
     address_filter: Option<AddressFilter>,
+    source_address: Option<std::net::Ipv4Addr>,
     pool: Arc<legacy::Client<Connector, Empty<Bytes>>>,
 }
 
@@ -104,17 +105,24 @@ impl From<ErrorDetails> for EndpointError {
 }
 
 impl Endpoint {
-    fn new(base_url: Arc<BaseUrl>, address_filter: Option<AddressFilter>) -> Self {
+    fn new(
+        base_url: Arc<BaseUrl>,
+        address_filter: Option<AddressFilter>,
+        source_address: Option<std::net::Ipv4Addr>,
+    ) -> Self {
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .build(create_connector(&base_url.text, TcpConnector::new(address_filter.clone())));
-        Self { base_url, address_filter, pool: Arc::new(pool) }
+            .build(create_connector(
+                &base_url.text,
+                TcpConnector::new(address_filter.clone(), source_address),
+            ));
+        Self { base_url, address_filter, source_address, pool: Arc::new(pool) }
     }
 
     /// Returns the same endpoint with connections of its own, for use on another async runtime.
     pub fn clone_with_new_pool(&self) -> Self {
-        Self::new(Arc::clone(&self.base_url), self.address_filter.clone())
+        Self::new(Arc::clone(&self.base_url), self.address_filter.clone(), self.source_address)
     }
 
     /// Returns the same endpoint, which connects only while every address of its host `is_allowed`.
@@ -122,7 +130,12 @@ impl Endpoint {
         self,
         is_allowed: impl Fn(std::net::IpAddr) -> bool + Send + Sync + 'static,
     ) -> Self {
-        Self::new(self.base_url, Some(Arc::new(is_allowed)))
+        Self::new(self.base_url, Some(Arc::new(is_allowed)), self.source_address)
+    }
+
+    /// Returns the same endpoint, which connects only over IPv4, from `source_address`.
+    pub fn bind_source_address(self, source_address: std::net::Ipv4Addr) -> Self {
+        Self::new(self.base_url, self.address_filter, Some(source_address))
     }
 
     /// Returns the secret value of the `Authorization` header, if the URL has credentials.
@@ -254,7 +267,7 @@ impl FromStr for Endpoint {
     type Err = InvalidEndpoint;
 
     fn from_str(url: &str) -> Result<Self, InvalidEndpoint> {
-        Ok(Self::new(Arc::new(url.parse()?), None))
+        Ok(Self::new(Arc::new(url.parse()?), None, None))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Resolves an endpoint's host name, and connects to it.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll};
@@ -10,7 +10,7 @@ use futures_util::future::{BoxFuture, FutureExt, Shared};
 use hyper::Uri;
 use hyper_util::rt::TokioIo;
 use pelagic_connect::{connect_to_any, interleave_families};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, spawn_blocking};
 
 type Lookup = Shared<BoxFuture<'static, Result<Vec<SocketAddr>, Arc<io::Error>>>>;
@@ -23,11 +23,12 @@ pub(crate) type AddressFilter = Arc<dyn Fn(IpAddr) -> bool + Send + Sync>;
 pub(crate) struct TcpConnector {
     last_lookup: Arc<Mutex<Option<(AbortHandle, Lookup)>>>,
     address_filter: Option<AddressFilter>,
+    source_address: Option<Ipv4Addr>,
 }
 
 impl TcpConnector {
-    pub(crate) fn new(address_filter: Option<AddressFilter>) -> Self {
-        Self { address_filter, ..Self::default() }
+    pub(crate) fn new(address_filter: Option<AddressFilter>, source_address: Option<Ipv4Addr>) -> Self {
+        Self { address_filter, source_address, ..Self::default() }
     }
 
     /// Returns the running lookup, or else starts `look_up`. A lookup cannot be cancelled, so one per request could
@@ -42,6 +43,13 @@ impl TcpConnector {
         });
         lookup.clone()
     }
+}
+
+async fn open_stream(source_address: Option<Ipv4Addr>, address: SocketAddr) -> io::Result<TcpStream> {
+    let Some(source_address) = source_address else { return TcpStream::connect(address).await };
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((source_address, 0).into())?;
+    socket.connect(address).await
 }
 
 impl tower_service::Service<Uri> for TcpConnector {
@@ -72,7 +80,8 @@ impl tower_service::Service<Uri> for TcpConnector {
                 let message = format!("the address {address} is not allowed for this endpoint");
                 return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
             }
-            let stream = connect_to_any(interleave_families(addresses), None, TcpStream::connect).await?;
+            let connect = |address| open_stream(connector.source_address, address);
+            let stream = connect_to_any(interleave_families(addresses), None, connect).await?;
             stream.set_nodelay(true)?;
             Ok(TokioIo::new(stream))
         })

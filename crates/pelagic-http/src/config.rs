@@ -15,6 +15,10 @@ pub const LOOPBACK_NETWORKS: [IpNet; 2] = [
     IpNet::new_assert(IpAddr::V6(Ipv6Addr::LOCALHOST), 128),
 ];
 
+/// The source address from which an operator asks a validator on its own host. A TCP proxy on that host adds no header, but
+/// the kernel gives its connections the source 127.0.0.1 or ::1.
+pub const OPERATOR_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 74, 1);
+
 /// The loopback networks, and the private ones of RFC 1918 and RFC 4193.
 pub const PRIVATE_NETWORKS: [IpNet; 6] = [
     LOOPBACK_NETWORKS[0],
@@ -71,8 +75,8 @@ impl ServerConfig {
             niceness_increment: 5,
             max_connections: 1024,
             max_excess_connections: const { NonZeroUsize::new(1024).unwrap() },
-            // A balancer or a container runtime forwards the public from a private address.
-            operator_networks: LOOPBACK_NETWORKS.to_vec(),
+            // A proxy, a balancer or a container runtime forwards the public from any usual private or loopback address.
+            operator_networks: vec![IpAddr::V4(OPERATOR_ADDRESS).into()],
             range_cache_bytes: 0,
             ..Self::for_relay(NonZeroUsize::MIN)
         }

@@ -42,7 +42,7 @@ mod state;
 mod stream;
 
 pub use async_trait::async_trait;
-pub use config::{LOOPBACK_NETWORKS, PRIVATE_NETWORKS, ServerConfig};
+pub use config::{LOOPBACK_NETWORKS, OPERATOR_ADDRESS, PRIVATE_NETWORKS, ServerConfig};
 pub use connection::tls::TlsAcceptor;
 pub use error::ApiError;
 pub use host::Host;

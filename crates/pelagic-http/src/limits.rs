@@ -183,10 +183,11 @@ mod tests {
     }
 
     #[test]
-    fn node_takes_only_loopback_addresses_for_operators() {
+    fn node_takes_only_one_loopback_address_for_an_operator() {
         let limiter = create_limiter();
         let is_operator = |address: &str| admit_address(&limiter, address).unwrap().is_operator();
-        assert!(["127.0.0.1", "::1", "::ffff:127.0.0.1"].into_iter().all(is_operator));
+        assert!(["127.0.74.1", "::ffff:127.0.74.1"].into_iter().all(is_operator));
+        assert!(!["127.0.0.1", "::1", "::ffff:127.0.0.1"].into_iter().any(is_operator));
         let others = ["::ffff:10.1.2.3", "172.17.0.1", "192.168.0.1", "fd00::1", "192.0.2.1", "2001:db8::1"];
         assert!(!others.into_iter().any(is_operator));
     }

@@ -95,7 +95,7 @@ fn require_operator(permit: &ConnectionPermit, request: &Parts) -> Result<(), Ap
         return Ok(());
     }
     let message = "the health of members is not public; ask a validator from one of its operator_networks, without a \
-                   proxy. Their default is loopback, or none if client_url is set for a loopback client_listen";
+                   proxy. Their default is the source address 127.0.74.1, which `pelagic members` uses on the validator's host";
     Err(ApiError::new(StatusCode::FORBIDDEN, "operators_only", message))
 }
 

@@ -64,8 +64,18 @@ impl Host for RestoringHost {
 }
 
 fn start_server(host: impl Host) -> (Server, String) {
+    start_configured_server(
+        host,
+        ServerConfig {
+            operator_networks: pelagic_http::LOOPBACK_NETWORKS.to_vec(),
+            ..ServerConfig::for_node()
+        },
+    )
+}
+
+fn start_configured_server(host: impl Host, config: ServerConfig) -> (Server, String) {
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-    let server = Server::start(listener, ServerConfig::for_node(), Arc::new(host)).unwrap();
+    let server = Server::start(listener, config, Arc::new(host)).unwrap();
     let url = format!("http://{}", server.get_local_address());
     (server, url)
 }
@@ -91,14 +101,18 @@ fn shows_health_of_members_only_to_an_operator() {
             .unwrap();
     let refusal = fetch_url(format!("http://{}/v1/members", relay.get_local_address()));
     refusal.assert_error(403, "operators_only");
-    assert!(refusal.parse_json()["error"]["message"].as_str().unwrap().contains("client_url"));
+    assert!(
+        refusal.parse_json()["error"]["message"]
+            .as_str()
+            .unwrap()
+            .contains(&pelagic_http::OPERATOR_ADDRESS.to_string())
+    );
 }
 
 /// A TCP proxy on the node's own host connects from loopback, and adds no header.
 #[test]
-#[should_panic(expected = "the health of the members is public")]
 fn shows_health_of_members_to_no_client_of_a_local_tcp_proxy() {
-    let (_node, url) = start_server(FailingHost);
+    let (_node, url) = start_configured_server(FailingHost, ServerConfig::for_node());
     let proxy_url = SlowLink::new(u32::MAX).start_proxy(&url);
     assert_eq!(
         fetch_url(format!("{proxy_url}/v1/members")).status,

@@ -48,8 +48,7 @@ pub struct NodeConfig {
     /// The URL at which relays that discover validators reach the client API. By default it is `client_listen`, if that
     /// has the same specific IP address as `peer_listen`. An empty one invites no relay.
     pub client_url: Option<String>,
-    /// The networks that may read each member's health. By default they are the loopback ones, unless `client_url` names a
-    /// proxy for a loopback `client_listen`.
+    /// The networks that may read each member's health. The default is [`pelagic_http::OPERATOR_ADDRESS`].
     pub operator_networks: Option<Vec<pelagic_http::IpNet>>,
     /// The address of the chain API.
     pub chain_listen: SocketAddr,
@@ -242,10 +241,7 @@ impl NodeConfig {
     /// Returns who may use `client_listen`. A hidden validator answers no scan from a public address.
     pub(crate) fn build_server_config(&self) -> ServerConfig {
         let defaults = ServerConfig::for_node();
-        let has_local_proxy = self.client_listen.ip().is_loopback()
-            && self.client_url.as_ref().is_some_and(|url| !url.trim().is_empty());
-        let default_operators = if has_local_proxy { Vec::new() } else { defaults.operator_networks };
-        let operator_networks = self.operator_networks.clone().unwrap_or(default_operators);
+        let operator_networks = self.operator_networks.clone().unwrap_or(defaults.operator_networks);
         // A sentry's host knows this address anyway, and may run a relay. `check_sentries` reports an invalid entry.
         let sentries = self.parse_sentries().unwrap_or_default();
         let sentry_hosts = Vec::from_iter(sentries.iter().map(|address| address.ip().to_canonical().into()));

@@ -31,6 +31,7 @@ pub use descriptors::raise_file_limit;
 pub use error::NodeError;
 pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
+pub use pelagic_http::{LOOPBACK_NETWORKS, OPERATOR_ADDRESS};
 pub use pelagic_protocol::StateMachine;
 pub use pelagic_storage::{
     Fence, StoppedNode, StorageError, data_files, files, first_start, identity_file, initial_key,

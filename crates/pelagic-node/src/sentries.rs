@@ -116,8 +116,9 @@ mod tests {
         let hidden = build_config("sentries = ['10.0.0.1:7403']\nclient_listen = '0.0.0.0:7401'");
         assert_eq!(hidden.allowed_networks.unwrap()[..6], pelagic_http::PRIVATE_NETWORKS);
         assert_eq!(build_config("").allowed_networks, None);
-        assert_eq!(build_config("").operator_networks, pelagic_http::LOOPBACK_NETWORKS);
-        assert_eq!(build_config("client_url = 'https://validator.example.org'").operator_networks, []);
+        for text in ["", "client_url = 'https://validator.example.org'"] {
+            assert_eq!(build_config(text).operator_networks, ["127.0.74.1/32".parse().unwrap()]);
+        }
     }
 
     #[test]

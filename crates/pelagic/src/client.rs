@@ -347,7 +347,7 @@ fn is_transient(error: &ClientError, has_printed: bool) -> bool {
     })
 }
 
-async fn fetch_first_document(endpoints: Vec<Endpoint>, name: &str) -> Result<(Endpoint, Value)> {
+pub async fn fetch_first_document(endpoints: Vec<Endpoint>, name: &str) -> Result<(Endpoint, Value)> {
     let mut requests = JoinSet::new();
     for (index, endpoint) in endpoints.into_iter().enumerate() {
         let path = format!("/v1/{name}");

@@ -114,7 +114,7 @@ impl Origin {
     ) -> Self {
         let mut config = ServerConfig::for_relay(NonZeroUsize::new(2).unwrap());
         config.body_file_directory = Some(std::env::temp_dir());
-        config.operator_networks = ServerConfig::for_node().operator_networks;
+        config.operator_networks = pelagic_http::LOOPBACK_NETWORKS.to_vec();
         configure(&mut config);
         let directory = TempDir::new().unwrap();
         let history = Arc::new(History::open(&directory, anchor).unwrap());

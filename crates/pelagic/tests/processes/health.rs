@@ -191,3 +191,21 @@ fn slow_height_is_logged_and_explained_with_its_step_and_missing_members() {
     }
     network.workspace.expect_failure(&format_command(3), 1, "no record of height 3");
 }
+
+#[test]
+fn members_command_works_on_the_host_although_a_local_proxy_is_refused() {
+    let mut network = Network::create(crate::support::network::CURRENT_BINARY, 4, None);
+    network.nodes[0].edit_config(|config| config.operator_networks = None);
+    network.nodes[1]
+        .edit_config(|config| config.operator_networks = Some(vec!["127.0.0.1/32".parse().unwrap()]));
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    for node in &network.nodes[..2] {
+        for url in [node.client_url.clone(), node.client_url.replace("127.0.0.1", "localhost")] {
+            assert_eq!(network.run_binary(&format!("members --url {url}")).lines().count(), 5);
+        }
+    }
+    let proxy_url = pelagic_test_support::SlowLink::new(u32::MAX).start_proxy(&network.nodes[0].client_url);
+    let output = network.workspace.build_command(&format!("members --url {proxy_url}")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("operators_only"), "{output:?}");
+}

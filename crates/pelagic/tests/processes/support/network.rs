@@ -128,8 +128,11 @@ impl Network {
     fn write_configs(&self, peer_port: u16) {
         for (node, port) in self.nodes.iter().zip(peer_port..) {
             let [client, chain] = [&node.client_url, &node.chain_url].map(|url| url.replace("http://", ""));
+            // The tests read the health of members like a local Prometheus.
+            let operators =
+                if self.binary == CURRENT_BINARY { "operator_networks = ['127.0.0.0/8']\n" } else { "" };
             let config = format!(
-                "genesis_file = '../genesis.json'\npeer_listen = '127.0.0.1:{port}'\n\
+                "{operators}genesis_file = '../genesis.json'\npeer_listen = '127.0.0.1:{port}'\n\
                  client_listen = '{client}'\nchain_listen = '{chain}'\n"
             );
             self.workspace.write_file(&format!("{}/node.toml", node.name), config);
