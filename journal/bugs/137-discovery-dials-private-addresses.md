@@ -27,6 +27,22 @@ A member could still name any private address, and so reach every network to whi
 | **The same for all members that resolve within 2 s** | Chosen. It lies within any network that contains the correct members. |
 
 **Cost.** Up to 1,000 lookups per changed list of a private committee, 32 at a time. A validator whose client API is outside that network is no longer discovered.
-**Still open:** another host of that same network. Only a connection shows whether a validator listens there.
 
-**Tests.** `member_of_a_private_committee_cannot_name_another_private_network`. `member_of_a_private_committee_cannot_name_another_host_of_its_network` is expected to fail.
+**Tests.** `member_of_a_private_committee_cannot_name_another_private_network`.
+
+## Another host of the same network
+
+**Fix.** If over two thirds of the peer addresses are IP addresses, only those hosts of the network are allowed. A member then reaches one foreign host per roster, in public, and every validator dials that host anyway.
+A skipped validator caused no log line; it now causes a warning, at most once a minute.
+
+| option for the rest | verdict |
+| --- | --- |
+| The same for resolved host names | Argued. The owner of a name changes its address at will, and a relay would lose all validators after their pods have moved. |
+| Let an upstream list only hosts that it has authenticated | Argued. A discovered upstream can be the dishonest member. |
+| A challenge before the first request | Argued. That is a packet to the same host. |
+
+No rule on the certified data closes it: a correct member at an address, and a dishonest one that names that address, have the same entry. It would take signatures of `f + 1` members on each peer's observed address, a new protocol.
+
+**Cost.** In such a committee, a validator whose client API is on another private host is no longer discovered.
+
+**Tests.** `member_of_a_private_committee_cannot_name_another_host_of_its_network`. `member_cannot_name_another_host_by_its_peer_address` is expected to fail.

@@ -31,3 +31,14 @@ It was undone: the lowest elected stake could then bar any joiner. No rule of th
 Probing only on a conflict fails too, by reasoning: a stranger with two identities of one key could answer half of the adapters, and so prevent every roster.
 
 A fix exists, and was not built. The identity must prove possession of its transport and vote keys, bound to its authentication key. The transport key is X25519, so that needs a new signature scheme and a new identity format.
+
+## Why no rule without a new format helps
+
+All by reasoning. The two registrations differ in no certified fact but their order and stake, and the table shows that neither identifies the owner. The only certified sign of life is `absent_indices`, one epoch after the copy is seated.
+
+| option | why not |
+| --- | --- |
+| Evict an absent member that shares a key with a candidate | It would end the bar after one epoch. But any stranger with the lowest stake could copy the key of a correct member that has missed one handoff, and take its seat; the first attempt showed that the member is then penalized too. |
+| Seat neither | Any stranger could bar any joiner, without outbidding it. |
+| Seat both, and match members by all three keys | A handshake proves only the transport key, and a vote only the vote key, so the owner's messages would count for two seats. |
+| Let `proof_of_possession` cover all three keys | That is a new format in the old field, and protects only the vote key. |

@@ -13,6 +13,4 @@ Protecting only segments with a seal would be simpler, but would change the byte
 
 **Test.** `substitute_of_an_unsealed_height_is_served_once_its_seal_lacks_the_original`.
 
-**Open.** The changed bytes are the remainder of bug 156, and a known issue. The only copy of the served variant may be the damaged record, so a server can only withhold the height or change it; withholding is this bug.
-A fix needs a second copy of each unsealed record, or a request to peers by digest, which still fails if no peer has that variant. Neither was tried.
-`repaired_height_of_the_running_epoch_keeps_its_bytes` and `height_that_is_repaired_before_its_seal_keeps_its_bytes` are expected to fail.
+**Superseded.** [A duplicate of each record](../design/duplicate-records.md) now restores such a height, and the rule above is deleted.

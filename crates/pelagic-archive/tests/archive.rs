@@ -48,6 +48,10 @@ fn export_certificates(
 fn create_history(certificates: &[FinalCertificate], chain: &TestChain) -> History {
     let history =
         History::open_on(&SimulatedDisk::new(0).get_disk(), Path::new("/history"), &chain.anchor).unwrap();
+    fill_history(history, certificates, chain)
+}
+
+fn fill_history(history: History, certificates: &[FinalCertificate], chain: &TestChain) -> History {
     history.insert(certificates).unwrap();
     for segment in certificates.chunks_exact(chain.anchor.get_epoch_length() as usize) {
         chain.seal_certificates(segment).write_to(&history).unwrap();
@@ -439,7 +443,11 @@ fn export_repairs_the_height_count_of_an_unsealed_manifest() {
 fn source_with_another_seal_fills_holes_and_replaces_no_stored_seal() {
     let chain = TestChain::new(1, 4).with_epoch_length(20);
     let mut certificates = chain.sign_range(1..=20);
-    let history = Arc::new(create_history(&certificates, &chain));
+    let directory = tempfile::tempdir().unwrap();
+    let history =
+        Arc::new(fill_history(History::open(&directory, &chain.anchor).unwrap(), &certificates, &chain));
+    // The heights are then like those that are too old to have a duplicate.
+    fs::write(directory.path().join("duplicates-v1.bin"), "").unwrap();
     let expected = history.read_seal(0).unwrap();
     history.prune_heights(&[5..=6]).unwrap();
     certificates[4] = chain.sign_variant(5);

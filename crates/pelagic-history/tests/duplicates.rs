@@ -102,3 +102,18 @@ fn only_recent_heights_have_duplicates() {
         assert!((6000..6500).contains(&slot_count), "{slot_count}");
     }
 }
+
+/// Expected to fail: "A lost variant" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "has changed its bytes")]
+fn height_keeps_its_bytes_after_the_loss_of_both_copies_and_its_digest() {
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    create_history(directory.path(), &chain);
+    for name in [DUPLICATES_FILE, "digests-v1.bin"] {
+        fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    let (history, expected) = (open_without_height_50(directory.path(), &chain), chain.sign_variant(50));
+    history.insert(&[chain.sign_height(50)]).unwrap();
+    let visit = |record: &[u8]| assert!(record == expected.encode(), "height 50 has changed its bytes");
+    history.visit_unchanged_range(50, 1, visit).unwrap();
+}
