@@ -49,7 +49,7 @@ export interface Problem {
 export interface Ceremony {
   readonly kind: string;
   readonly phase: string;
-  readonly epoch?: number;
+  readonly epoch?: number | null;
   readonly duration_ms?: number | null;
   readonly receiver_count: number;
   readonly dealers: readonly number[];

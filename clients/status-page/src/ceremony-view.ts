@@ -38,7 +38,7 @@ export function renderCeremonies(status: Status, anchor: TrustAnchor | undefined
     ]);
   });
   const disqualifications = ceremonies.flatMap(({ epoch, kind, disqualifications }) => {
-    const name = epoch === undefined ? kind : `epoch ${epoch} ${kind}`;
+    const name = epoch == null ? kind : `epoch ${epoch} ${kind}`;
     return disqualifications.map(
       ({ dealer, complainer, reason }) =>
         `Dealer ${dealer} (${name}), on the complaint of member ${complainer}: ${reason}`,
@@ -83,7 +83,7 @@ function describeResult({ kind, phase, epoch }: Ceremony, anchor: TrustAnchor | 
       : kind === CARRY_OVER
         ? "Same group key and members"
         : "Same group key";
-  if (!anchor || epoch === undefined) return subject;
+  if (!anchor || epoch == null) return subject;
   const height = formatInteger(anchor.firstHeight + BigInt(epoch) * anchor.epochLength);
   return `${subject}, ${phase === "activated" || kind === CARRY_OVER ? "from" : "planned from"} height ${height}`;
 }

@@ -100,7 +100,6 @@ function renderPage(): void {
   const age = monitor.computeAge();
   const diagnosis = diagnoseState({ status, requestError, latest, age, rejection, anchorChange });
   const { chainView } = diagnosis;
-  const members = memberList ? assessMembers(memberList, certificates, chainView, status) : [];
   // What this browser has verified comes first, so that no malformed report keeps it from the page.
   if (client && latest) {
     renderFigures(client.anchor, latest);
@@ -114,10 +113,11 @@ function renderPage(): void {
     hasOtherAnchor: !!anchorChange,
     verifiedHeight: latest?.height ?? -1n,
   });
+  chart.renderChart();
+  const members = memberList ? assessMembers(memberList, certificates, chainView, status) : [];
   renderMemberTable(members, chainView);
   if (latest)
     renderSignerGrid(latest, memberList?.epoch === Number(latest.epoch) ? members : [], status);
-  chart.renderChart();
   if (status) {
     renderServerFacts(status);
     renderCeremonies(status, pin.trusted);

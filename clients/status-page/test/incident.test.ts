@@ -395,3 +395,32 @@ test("answers no lookup until a changed anchor is accepted", async (context) => 
   await Promise.all([page.waitForResponse(/certificates\/50/), page.click("#lookup-submit")]);
   assert.match(await page.innerText("#lookup-verdict"), /another trust anchor/);
 });
+
+test("shows new heights and a stall beside a malformed member list", async (context) => {
+  const server = new PageServer({
+    documents: { "v1/members": { epoch: 0, members: [null] } },
+    expectedErrorPattern: /\bnull\b/,
+  });
+  const page = await server.openPage(context);
+  await page.waitForEvent("pageerror");
+  await server.advanceToHeight(page, 99);
+  server.ageMs = 60_000;
+  await waitForText(page, "#notice-title", "Finality has stalled");
+});
+
+test("lists a ceremony whose epoch is null", async (context) => {
+  const ceremony = {
+    kind: "handoff",
+    phase: "deal",
+    epoch: null,
+    receiver_count: 4,
+    dealers: [],
+    disqualifications: [],
+    transcript_root: null,
+  };
+  const page = await new PageServer({ status: { recent_ceremonies: [ceremony] } }).openPage(
+    context,
+  );
+  await waitForText(page, "#height", "98");
+  await waitForText(page, "#ceremonies", "handoff");
+});

@@ -58,6 +58,9 @@ export class PageServer {
   /** By path, the delay of a response of `documents`. */
   delaysMs: Record<string, number> = {};
 
+  /** Matches the exceptions that the page may report. */
+  expectedErrorPattern: RegExp | undefined;
+
   constructor(fields: Partial<PageServer> = {}) {
     Object.assign(this, fields);
   }
@@ -75,7 +78,8 @@ export class PageServer {
     context.after(async () => {
       const imageCount = await page.locator("img").count();
       await browserContext.close();
-      assert.deepEqual([errors, imageCount], [[], 0]);
+      const unexpectedErrors = errors.filter((error) => !this.expectedErrorPattern?.test(error));
+      assert.deepEqual([unexpectedErrors, imageCount], [[], 0]);
     });
     return page;
   }
