@@ -53,4 +53,4 @@ were ready 15 s later, after S15's 16 heights. In the simulator, 33 of 100 had b
 
 A first version answered one query per job. During a handoff each job waits behind others of up to a second, so 133 receivers could have needed minutes; that is by calculation. A job now has up to 16.
 
-**Limit.** Dishonest helpers can take turns, each with an audit or a timeout of 4 s at 400 members. Each answer also restarts the timeout, so 132 of them can delay a repair for hours, by calculation. They delay a refresh by its windows too.
+**Limit.** Dishonest helpers can take turns, each with an audit or a timeout of 4 s at 400 members. Each answer used to restart the timeout, so that one round could last 132 timeouts; it now lasts two at most. A forged summand still costs an attempt of up to four rounds, so 132 helpers that each spend one can delay a repair for about an hour, by calculation. They delay a refresh by its windows too.

@@ -11,8 +11,8 @@ A model's review, and no audit. It covers [the repair](../design/share-repair.md
 | Disks that are replaced in turn hold `q` shares of one sharing | processes, twice; not before the lead, nor without the repair | fixed |
 | A repaired member that restarts asks for no refresh | processes, twice; not without the restart | fixed |
 | [Answers had no limit](../bugs/new-unpaced-repair-answers.md) | the simulator | fixed |
-| Each answer restarts the timeout, so dishonest helpers that answer late in turn delay a repair for hours | reading | open; the member then awaits the next epoch, as it did before |
-| A holder of `q` identities gets the secret with unchanged programs, and helpers log nothing | reading | open. It always could, by deciding an Open with its own keys. N9 is true only of an attacker that reads those files. |
+| Each answer restarts the timeout, so dishonest helpers that answer late in turn delay a repair for hours | reading | a round is now bounded; [their turns remain](../design/share-repair.md#measurements) |
+| A holder of `q` identities gets the secret with unchanged programs, and helpers log nothing | reading | helpers now log each query. It always could, by deciding an Open with its own keys. N9 is true only of an attacker that reads those files. |
 
 ## Cryptography, by reading
 

@@ -47,6 +47,8 @@ pub enum RepairQuery {
     Commitments,
     /// [`RepairAnswer::Disclosure`] for the helper that has signed these commitments, if the one that both share is wrong.
     Disclosure(MaskCommitments),
+    /// [`RepairAnswer::Record`]. It precedes the other queries.
+    Record,
 }
 
 /// A helper's answer to the [`RepairQuery`] of the same name.
@@ -58,6 +60,8 @@ pub enum RepairAnswer {
     Commitments([u8; 32], MaskCommitments),
     /// The compressed Diffie-Hellman key of two helpers, and its proof.
     Disclosure([u8; POINT_SIZE], [u8; PROOF_SIZE]),
+    /// The helper has durably recorded the receiver.
+    Record,
 }
 
 /// One helper's masks times `g1`.
@@ -100,7 +104,8 @@ impl RepairQuery {
             (Self::Commitments, RepairAnswer::Commitments(_, commitments)) => {
                 commitments.points.len() == helper_count
             }
-            (Self::Summand, RepairAnswer::Summand(_))
+            (Self::Record, RepairAnswer::Record)
+            | (Self::Summand, RepairAnswer::Summand(_))
             | (Self::Disclosure(_), RepairAnswer::Disclosure(..)) => true,
             _ => false,
         }
@@ -163,6 +168,7 @@ impl RepairRequest {
         let summand = &(share * &self.compute_weight(helper)) + &SecretScalar::sum_products(&masks, &signs);
         let summand = summand.declassify().to_bytes();
         match query {
+            RepairQuery::Record => Some(RepairAnswer::Record),
             RepairQuery::Summand => Some(RepairAnswer::Summand(summand)),
             RepairQuery::Commitments => {
                 let commitments = MaskCommitments::create(&id, helper, commit_masks(&masks), &share_key);
@@ -270,6 +276,9 @@ impl Repair {
         let (mut summands, mut commitments, mut offenders) = (Vec::new(), Vec::new(), Vec::new());
         for (helper, query) in queries {
             match (query, &answers[helper]) {
+                (_, RepairAnswer::Record) => {
+                    return RepairOutcome::Queries(self.build_queries(&RepairQuery::Summand));
+                }
                 (_, RepairAnswer::Summand(summand)) => summands.push(Scalar::from_bytes(summand)),
                 (_, RepairAnswer::Commitments(summand, signed)) => {
                     summands.push(Scalar::from_bytes(summand));

@@ -187,6 +187,8 @@ pub enum Event {
     EvidenceStored { id: EvidenceId },
     /// This validator has lost a share, and asks a quorum of members to repair it.
     ShareRequested { transcript_root: Hash },
+    /// This validator helps to repair the share of the member `peer`, whose index is `receiver`.
+    RepairQueried { transcript_root: Hash, receiver: u16, peer: PeerId },
     /// A share became durable.
     ShareStored { transcript_root: Hash },
     /// A secret was erased.

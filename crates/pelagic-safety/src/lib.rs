@@ -54,7 +54,7 @@ mod wal;
 
 pub use completions::{CheckedCompletion, Exemption, is_endorser_exempt};
 pub use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration, count_copies};
-pub use keys::repair::{RepairHelper, RepairProgress, RepairReceiver};
+pub use keys::repair::{RepairHelper, RepairObstacle, RepairProgress, RepairReceiver};
 pub use keys::retention::Retention;
 pub use keys::retirement::Retirement;
 pub use keys::secrets::{

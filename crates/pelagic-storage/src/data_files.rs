@@ -50,7 +50,7 @@ static FILE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         | history/ (seals/seal | variants/variants) -\d+
         | rosters/ \d+
         | secrets/ (
-            launch | probe\.tmp | (floor | fresh | inherited | initial | key | seed | share) (-\d+ | -[0-9a-f]{16,})+
+            launch | probe\.tmp | (floor | fresh | inherited | initial | key | repair | seed | share) (-\d+ | -[0-9a-f]{16,})+
         ) (-wrapped)?
     ) ((\.\d+ | \.replaced)? \.tmp)*$";
     Regex::new(pattern).expect("the pattern is valid")
@@ -142,12 +142,12 @@ pub fn find_wrapped_secret(directory: &Path) -> Result<Option<PathBuf>, FileErro
     Ok(list_data_files(directory)?.into_iter().find(|path| path.to_string_lossy().ends_with(WRAPPED_SUFFIX)))
 }
 
-/// Returns the file of a secret in `directory`, other than its floor.
+/// Returns the file of a secret in `directory`, other than its floor and its repair records.
 pub fn find_key(directory: &Path) -> Result<Option<PathBuf>, FileError> {
     Ok(list_data_files(directory)?.into_iter().find(|path| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let secret = SecretName::parse_name(name.trim_end_matches(WRAPPED_SUFFIX));
-        secret.is_some_and(|secret| !matches!(secret, SecretName::Floor(_)))
+        secret.is_some_and(|secret| !matches!(secret, SecretName::Floor(_) | SecretName::RepairRecord { .. }))
     }))
 }
 

@@ -29,9 +29,9 @@ use zeroize::Zeroizing;
 pub(crate) use self::overwriting::{
     complete_legacy_erasure, erase_file, erase_temporary_file, recover_temporary_file, replace_secret_file,
 };
-use self::secret_files::SecretFiles;
 pub(crate) use self::secret_files::WRAPPED_SUFFIX;
 pub use self::secret_files::Wrapping;
+use self::secret_files::{SecretFiles, is_repair_record};
 use self::wrapping::is_vault_error;
 pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
 use crate::blobs::{BlobDirectory, read_file};
@@ -179,7 +179,8 @@ impl SecretDirectory {
     /// Durably erases those of `names` that exist, in that order. They share their syncs.
     pub(crate) fn erase_secrets(&self, names: &[&str]) -> Result<(), FileError> {
         let mut state = self.state.lock();
-        let secrets = names.iter().filter_map(|name| Some((*name, &state.copies.get(*name)?[..])));
+        let listed_names = names.iter().filter(|name| !is_repair_record(name));
+        let secrets = listed_names.filter_map(|name| Some((*name, &state.copies.get(*name)?[..])));
         self.record_erasures(&state, &Vec::from_iter(secrets))?;
         // Only now is it certain that this directory is the one in use: a start on an empty mount point erases no share.
         if names.iter().any(|name| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }))) {

@@ -246,6 +246,8 @@ pub enum CeremonyMessage {
     RepairAnswer { request_id: Hash, answer: RepairAnswer },
     /// The other answer: the sender has a share of the sharing `root`, but never helps with it (S20).
     RepairRefusal { root: Hash },
+    /// The third answer: the sender has recorded these `receivers` of `root`, and the request names one as a helper (S20).
+    RepairConflict { root: Hash, receivers: Vec<u16> },
 }
 
 /// A process whose disk holds a fresh key for `position`.

@@ -8,6 +8,9 @@ use crate::bytes::{Bytes, Hash};
 use crate::identifiers::{CeremonyId, ControlLogId, LogPosition};
 use crate::legacy_identity::Validity;
 
+/// The content of every [`SecretName::RepairRecord`], so that a store can restore it from its name.
+pub const REPAIR_RECORD_CONTENT: [u8; 32] = [1; 32];
+
 /// The name of a secret in the [`crate::store::SecretStore`]. Each secret is a 32-byte scalar.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs, reason = "the variants' documentation names the fields")]
@@ -28,6 +31,9 @@ pub enum SecretName {
     /// The lowest ceremony that the authentication key may decrypt (M4). Only its name matters. It is among the secrets so
     /// that it is lost with them.
     Floor(CeremonyId),
+    /// The member `index` has asked for a repair of its share from `ceremony` (S20). Only its name matters. It is among the
+    /// secrets so that it is lost only with the key that lets this validator help.
+    RepairRecord { ceremony: CeremonyId, index: u16 },
 }
 
 impl SecretName {
@@ -60,6 +66,9 @@ impl SecretName {
             ["seed", log, index] => Self::DealerSeed(parse_position(log, index)?),
             ["launch"] => Self::LaunchKey,
             ["floor", log, index] => Self::Floor(parse_position(log, index)?),
+            ["repair", log, index, member] => {
+                Self::RepairRecord { ceremony: parse_position(log, index)?, index: member.parse().ok()? }
+            }
             _ => return None,
         })
     }
@@ -78,6 +87,7 @@ impl fmt::Display for SecretName {
             Self::DealerSeed(ceremony) => write!(formatter, "seed-{ceremony}"),
             Self::LaunchKey => write!(formatter, "launch"),
             Self::Floor(ceremony) => write!(formatter, "floor-{ceremony}"),
+            Self::RepairRecord { ceremony, index } => write!(formatter, "repair-{ceremony}-{index}"),
         }
     }
 }

@@ -89,6 +89,9 @@ pub(crate) fn report_event(event: Event, metrics: &Metrics, heights: &HeightLog)
         Event::ShareRequested { transcript_root } => {
             info!(%transcript_root, "asking the members to repair a lost share")
         }
+        Event::RepairQueried { transcript_root, receiver, peer } => {
+            info!(%transcript_root, receiver, %peer, "helping to repair a member's lost share")
+        }
         Event::ShareStored { transcript_root } => info!(%transcript_root, "stored a share"),
         Event::SecretErased { name } => {
             metrics.erased_secrets.inc();

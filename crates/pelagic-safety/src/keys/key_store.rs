@@ -17,6 +17,7 @@ use pelagic_types::identifiers::{CeremonyId, LogPosition};
 use pelagic_types::identity::{IdentityKeys, PublicKeys};
 use pelagic_types::message::MAX_CLAIMED_SHARINGS;
 use pelagic_types::report::CeremonyKind;
+use pelagic_types::secret_name::REPAIR_RECORD_CONTENT;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::store::SecretStore;
 
@@ -37,9 +38,12 @@ pub struct KeyStore {
 }
 
 impl Erasure {
-    /// Erases the shares last: after a crash, a remaining key could derive an erased one again.
+    /// Erases the shares after the keys: after a crash, a remaining key could derive an erased one again. The repair records
+    /// follow, since a remaining share must not help without them.
     pub fn apply_to(mut self, store: SecretAccess<'_>) -> io::Result<Vec<SecretName>> {
-        self.0.sort_by_key(|name| matches!(name, SecretName::Share { .. }));
+        self.0.sort_by_key(|name| {
+            (matches!(name, SecretName::RepairRecord { .. }), matches!(name, SecretName::Share { .. }))
+        });
         let names = Vec::from_iter(self.0.iter().map(SecretName::to_string));
         store.0.erase_secrets(&Vec::from_iter(names.iter().map(String::as_str))).map(|()| self.0)
     }
@@ -69,7 +73,10 @@ impl KeyStore {
     /// Generates the secret `name`, unless it exists or is being written.
     pub fn generate_secret(&mut self, name: SecretName, rng: &mut RandomGenerator) -> Option<NewSecret> {
         (!self.secrets.contains_key(&name) && self.in_flight.insert(name)).then(|| {
-            let secret = Secret::from_bytes(name, &SecretScalar::generate(rng).to_bytes());
+            let secret = match name {
+                SecretName::RepairRecord { .. } => Secret::from_bytes(name, &REPAIR_RECORD_CONTENT),
+                _ => Secret::from_bytes(name, &SecretScalar::generate(rng).to_bytes()),
+            };
             NewSecret(name, secret.expect("a random scalar is not zero"))
         })
     }
@@ -83,9 +90,12 @@ impl KeyStore {
         self.in_flight.remove(name);
     }
 
-    /// Returns whether the disk holds any secret but a floor.
+    /// Returns whether the disk holds any secret but a floor or a repair record.
     pub fn has_keys(&self) -> bool {
-        self.secrets.keys().chain(&self.in_flight).any(|name| !matches!(name, SecretName::Floor(_)))
+        self.secrets
+            .keys()
+            .chain(&self.in_flight)
+            .any(|name| !matches!(name, SecretName::Floor(_) | SecretName::RepairRecord { .. }))
     }
 
     /// Returns the lowest ceremony that the authentication key may decrypt.
@@ -186,6 +196,21 @@ impl KeyStore {
     /// `sharing` is live, so a member without it has not registered, or has lost its disk since (S20).
     pub fn has_named_key(&self, sharing: &SharingWithOpen) -> bool {
         self.secrets.values().filter_map(Secret::get_encryption_key).any(|key| sharing.names_key(key))
+    }
+
+    /// Returns the members whose repair record for `ceremony` is durable or being written (S20).
+    pub fn list_repair_receivers(&self, ceremony: CeremonyId) -> BTreeSet<u16> {
+        let names = self.secrets.keys().chain(&self.in_flight);
+        let indices = names.filter_map(|name| match *name {
+            SecretName::RepairRecord { ceremony: other, index } if other == ceremony => Some(index),
+            _ => None,
+        });
+        indices.collect()
+    }
+
+    /// Returns whether the secret `name` is durable.
+    pub(crate) fn has_secret(&self, name: &SecretName) -> bool {
+        self.secrets.contains_key(name)
     }
 
     /// Returns the share of the sharing `root`, and its G2 public key.

@@ -11,7 +11,7 @@ use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::Committee;
 use pelagic_types::sharing::Sharing;
 
-use super::secrets::{SecretAccess, StoredSecret, store_share};
+use super::secrets::{SecretAccess, SecretName, StoredSecret, store_share};
 
 /// Answers the queries of one request with this validator's share.
 pub struct RepairHelper {
@@ -20,6 +20,19 @@ pub struct RepairHelper {
     pub(crate) sharing: Arc<Sharing>,
     pub(crate) own_index: u16,
     pub(crate) share: Arc<SecretScalar>,
+}
+
+/// Why this validator does not answer a request (S20).
+#[derive(Debug, PartialEq, Eq)]
+pub enum RepairObstacle {
+    /// The sharing is not live, recovery has not ended, or the share is missing.
+    Unavailable,
+    /// The key that the sharing's Open names is missing.
+    MissingKey,
+    /// The request names one of these recorded receivers as a helper.
+    Conflict(Vec<u16>),
+    /// This record of the request's receiver is not durable yet.
+    MissingRecord(SecretName),
 }
 
 /// Makes one request for this validator's share. Its ephemeral key is never stored.
@@ -60,9 +73,9 @@ impl RepairReceiver {
         Bytes(self.get_request().root)
     }
 
-    /// Returns the queries of the first round.
+    /// Returns the queries of the first round. All helpers record this receiver before any is asked for its summand (S20).
     pub fn build_first_queries(&self) -> BTreeMap<u16, RepairQuery> {
-        self.repair.build_queries(&RepairQuery::Summand)
+        self.repair.build_queries(&RepairQuery::Record)
     }
 
     /// Like [`Repair::evaluate_answers`], and stores the share.

@@ -66,6 +66,7 @@ impl<'a> Retention<'a> {
                 .and_then(SharingWithOpen::get_open)
                 .is_some_and(|open| open.header.version == OpenVersion::V3),
             SecretName::Floor(ceremony) => Some(ceremony) < floor,
+            SecretName::RepairRecord { ceremony, .. } => Some(ceremony) < self.get_final_ceremony(),
             // A log is applied once it is durable, and the seal and the anchor precede that.
             SecretName::LaunchKey => self.epochs.get_head().log > ControlLogId::GENESIS,
             SecretName::DealerSeed(ceremony) => {

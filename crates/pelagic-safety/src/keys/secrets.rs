@@ -24,7 +24,7 @@ use crate::completions::{CheckedCompletion, Proof};
 /// A secret in memory. Its bytes are zeroized with its last reference.
 #[derive(Clone)]
 pub(crate) enum Secret {
-    /// A share, dealer seed, launch key or floor, with its G2 public key.
+    /// A share, dealer seed, launch key, floor or repair record, with its G2 public key.
     Scalar(Arc<SecretScalar>, Bytes<96>),
     /// A decryption key, with its encryption key.
     Key(Arc<DecryptionKey>, Bytes<48>),
@@ -86,7 +86,8 @@ impl Secret {
             SecretName::Share { .. }
             | SecretName::DealerSeed(_)
             | SecretName::LaunchKey
-            | SecretName::Floor(_) => SecretScalar::from_bytes(bytes).map(Self::from_scalar),
+            | SecretName::Floor(_)
+            | SecretName::RepairRecord { .. } => SecretScalar::from_bytes(bytes).map(Self::from_scalar),
             _ => DecryptionKey::from_bytes(bytes).map(|key| {
                 let encryption_key = Bytes(key.get_encryption_key());
                 Self::Key(Arc::new(key), encryption_key)

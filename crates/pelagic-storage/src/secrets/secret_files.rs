@@ -1,7 +1,10 @@
 //! The file of each secret: `NAME` in plain, or `NAME-wrapped` under a key outside the disk.
+//!
+//! A repair record is only a name. It is always plain, so that hundreds need no room in the vault and outlast its failure.
 
 use std::collections::BTreeMap;
 
+use pelagic_types::secret_name::{REPAIR_RECORD_CONTENT, SecretName};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
@@ -29,12 +32,21 @@ pub(super) struct SecretFiles {
     pub(super) wrapping: Wrapping,
 }
 
+pub(super) fn is_repair_record(name: &str) -> bool {
+    matches!(SecretName::parse_name(name), Some(SecretName::RepairRecord { .. }))
+}
+
 impl SecretFiles {
     /// Returns the secrets of both forms. A wrapped one without its key is skipped but kept, because the key may only be in
     /// another vault.
     pub(super) fn read_secrets(&self) -> Result<BTreeMap<String, Secret>, FileError> {
         let mut secrets = BTreeMap::new();
         for file_name in self.blobs.list_blobs("")? {
+            // The remedy for a corrupt file below would lose the record.
+            if is_repair_record(&file_name) {
+                secrets.insert(file_name, Zeroizing::new(REPAIR_RECORD_CONTENT.to_vec()));
+                continue;
+            }
             let content = self.blobs.read_blob(&file_name).map_err(|error| match error {
                 FileError::Invalid { path, reason } => FileError::invalid(
                     &path,
@@ -70,7 +82,9 @@ impl SecretFiles {
             result => result?.map(Zeroizing::new),
         };
         let stored = match &self.wrapping {
-            Wrapping::Enabled(keys) => stored.and_then(|wrapped| keys.unwrap_secret(name, &wrapped)),
+            Wrapping::Enabled(keys) if !is_repair_record(name) => {
+                stored.and_then(|wrapped| keys.unwrap_secret(name, &wrapped))
+            }
             _ => stored,
         };
         Ok(stored.is_some_and(|stored| stored.ct_eq(content).into()))
@@ -79,7 +93,7 @@ impl SecretFiles {
     /// Durably stores a secret, and overwrites the file that it replaces.
     pub(super) fn write_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let wrapped = match &mut self.wrapping {
-            Wrapping::Enabled(keys) => Some(keys.wrap_secret(name, content)?),
+            Wrapping::Enabled(keys) if !is_repair_record(name) => Some(keys.wrap_secret(name, content)?),
             _ => None,
         };
         let file_name = self.get_file_name(name);
@@ -94,7 +108,7 @@ impl SecretFiles {
             self.write_secret(name, content)?;
         }
         match self.wrapping {
-            Wrapping::Enabled(_) => self.erase_plain_secrets(&[name]),
+            Wrapping::Enabled(_) if !is_repair_record(name) => self.erase_plain_secrets(&[name]),
             _ => self.erase_wrapped_secret(name),
         }
     }
@@ -107,7 +121,7 @@ impl SecretFiles {
     }
 
     pub(super) fn erase_wrapped_secret(&mut self, name: &str) -> Result<(), FileError> {
-        let Some(keys) = self.get_keys() else { return Ok(()) };
+        let Some(keys) = self.get_keys().filter(|_| !is_repair_record(name)) else { return Ok(()) };
         keys.destroy_key(name)?;
         erase_file(self.blobs.get_disk(), &self.blobs.get_path(&format!("{name}{WRAPPED_SUFFIX}")))
     }
@@ -120,7 +134,8 @@ impl SecretFiles {
     }
 
     fn get_file_name(&self, name: &str) -> String {
-        let suffix = if matches!(self.wrapping, Wrapping::Enabled(_)) { WRAPPED_SUFFIX } else { "" };
+        let is_wrapped = matches!(self.wrapping, Wrapping::Enabled(_)) && !is_repair_record(name);
+        let suffix = if is_wrapped { WRAPPED_SUFFIX } else { "" };
         format!("{name}{suffix}")
     }
 }

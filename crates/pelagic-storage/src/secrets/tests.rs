@@ -3,6 +3,7 @@ use std::fs;
 use std::sync::Arc;
 
 use pelagic_types::bytes::Bytes;
+use pelagic_types::secret_name::REPAIR_RECORD_CONTENT;
 use tempfile::TempDir;
 
 use super::*;
@@ -140,6 +141,23 @@ fn list_shares(secrets: &SecretDirectory) -> Vec<usize> {
         (0..CONTENTS.len()).find(|index| name == format_name(*index) && *content == CONTENTS[*index]).unwrap()
     };
     secrets.read_secrets().unwrap().into_iter().map(find_index).collect()
+}
+
+#[test]
+fn repair_record_needs_no_wrapping_key_outlasts_its_corruption_and_is_never_listed_as_erased() {
+    let (host, name) = (Host::new(&MemoryVault::default()), "repair-000000000001-0000-7");
+    host.start_node(Wrapping::Enabled).unwrap().write_secret(name, &REPAIR_RECORD_CONTENT).unwrap();
+    assert_eq!((host.vault.count_keys(), host.list_file_names()), (0, [name.to_owned()].into()));
+    let content = fs::read(host.locate_file(name)).unwrap();
+    for select_wrapping in [Wrapping::Enabled, Wrapping::Unwrapping, disable_wrapping] {
+        fs::write(host.locate_file(name), b"corrupt").unwrap();
+        let secrets = host.start_node(select_wrapping).unwrap().read_secrets().unwrap();
+        assert_eq!(Vec::from_iter(secrets.iter().map(|(name, _)| name)), [name]);
+        assert_eq!(fs::read(host.locate_file(name)).unwrap(), content);
+    }
+    let secrets = host.start_node(Wrapping::Enabled).unwrap();
+    secrets.erase_secret(name).unwrap();
+    assert!(host.list_file_names().is_empty() && !secrets.has_erased_secret(name, &REPAIR_RECORD_CONTENT));
 }
 
 #[test]

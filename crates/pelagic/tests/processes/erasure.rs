@@ -19,6 +19,7 @@ fn classify_secret(path: &Path) -> Option<&'static str> {
         SecretName::FreshKey(_) => "fresh key",
         SecretName::LaunchKey => "launch key",
         SecretName::Floor(_) => "floor",
+        SecretName::RepairRecord { .. } => "repair record",
         SecretName::DealerSeed(_) => "dealer seed",
         SecretName::InheritedKey(_) | SecretName::InitialKey { .. } => {
             panic!("only an older version writes {}", path.display())

@@ -165,7 +165,9 @@ pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<Stri
     };
     let contents = node.disk.lock_contents();
     let obsolete = contents.secrets.iter().find(|(name, secret)| match SecretName::parse_name(name) {
-        Some(SecretName::Share { ceremony, .. }) => ceremony < oldest.ceremony,
+        Some(SecretName::Share { ceremony, .. } | SecretName::RepairRecord { ceremony, .. }) => {
+            ceremony < oldest.ceremony
+        }
         Some(SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony)) => {
             ceremony < oldest.ceremony && !is_named(secret)
         }

@@ -23,6 +23,7 @@ mod partition;
 mod recovery;
 mod refreshes;
 mod repair_floods;
+mod repair_records;
 mod resizing;
 mod restoration;
 mod retirement;

@@ -1,6 +1,6 @@
 //! A member gets a lost share back where no refresh can replace it (K13, S20).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::support::{
 
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// The lead is 150 s.
-const EPOCH_LENGTH: u64 = 600;
+pub const EPOCH_LENGTH: u64 = 600;
 
 fn start_chain(committee_size: usize) -> Simulation {
     let parameters =
@@ -31,19 +31,19 @@ fn start_chain(committee_size: usize) -> Simulation {
     simulation
 }
 
-fn wait_for_seal(simulation: &mut Simulation) {
+pub fn wait_for_seal(simulation: &mut Simulation) {
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_committee(1).is_some()));
     simulation.advance_time(Duration::from_secs(2));
 }
 
-fn start_sealed_chain(committee_size: usize) -> Simulation {
+pub fn start_sealed_chain(committee_size: usize) -> Simulation {
     let mut simulation = start_chain(committee_size);
     wait_for_seal(&mut simulation);
     simulation
 }
 
 /// Returns the root of each sharing of which the disk of node `index` holds a share.
-fn list_sharings(simulation: &Simulation, index: usize) -> Vec<Hash> {
+pub fn list_sharings(simulation: &Simulation, index: usize) -> Vec<Hash> {
     let parse_root = |name: &String| match SecretName::parse_name(name)? {
         SecretName::Share { root, .. } => Some(root),
         _ => None,
@@ -55,7 +55,7 @@ fn count_shares(simulation: &Simulation, index: usize) -> usize {
     list_sharings(simulation, index).len()
 }
 
-fn replace_disks(simulation: &mut Simulation, indices: &[usize]) {
+pub fn replace_disks(simulation: &mut Simulation, indices: &[usize]) {
     for &index in indices {
         simulation.wipe_disk(index);
         simulation.start_node(index);
@@ -64,7 +64,7 @@ fn replace_disks(simulation: &mut Simulation, indices: &[usize]) {
 
 /// Requires the members `indices` to be ready within a minute, and within epoch 0.
 #[track_caller]
-fn assert_ready_in_time(simulation: &mut Simulation, indices: &[usize]) {
+pub fn assert_ready_in_time(simulation: &mut Simulation, indices: &[usize]) {
     let started_at = simulation.now;
     simulation
         .run_until(REPAIR_TIMEOUT, |simulation| indices.iter().all(|index| is_ready(simulation, *index)));
@@ -151,9 +151,8 @@ fn discarded_disks_hold_no_quorum_of_shares_with_that_of_a_lagging_member() {
     }
 }
 
-/// Expected to fail: the original disk has the key that the Open names, and no record of the repair.
+/// The original disk has the key that the Open names, and no record of the repair.
 #[test]
-#[should_panic(expected = "2 of 4 members were repaired")]
 fn at_most_f_members_are_repaired_if_one_returns_to_its_original_disk() {
     let mut simulation = start_sealed_chain(4);
     let original = simulation.copy_disk(0);
@@ -276,6 +275,33 @@ fn helpers_that_forge_or_withhold_their_summands_are_replaced() {
         assert_ready_in_time(&mut simulation, &members[..1]);
         assert!(simulation.get_counter("share_requests") > 2);
     }
+}
+
+/// Seven helpers withhold their answers, and release one shortly before each repetition of the queries.
+#[test]
+fn late_answers_postpone_a_timeout_only_to_twice_its_length() {
+    let mut simulation = start_chain(22);
+    let members = simulation.list_members(simulation.get_committee(0).unwrap());
+    let (offenders, withheld) = (members[1..8].to_vec(), Rc::new(RefCell::new(Vec::new())));
+    let (answers, is_injecting) = (withheld.clone(), Rc::new(Cell::new(false)));
+    let is_released = is_injecting.clone();
+    simulation.set_message_filter(move |envelope| {
+        let is_withheld =
+            offenders.contains(&envelope.sender) && is_repair_message(envelope) && !is_released.get();
+        answers.borrow_mut().extend(is_withheld.then(|| envelope.clone()));
+        !is_withheld && !is_activate_candidate(envelope)
+    });
+    replace_disks(&mut simulation, &members[..1]);
+    assert!(simulation.run_until(REPAIR_TIMEOUT, |_| withheld.borrow().len() == 7));
+    let config = &simulation.parameters.config;
+    let interval = config.max_round_trip * 8 + config.connection_delay_per_member * 22;
+    for answer in withheld.take().into_iter().take(4) {
+        simulation.advance_time(interval * 3 / 4);
+        is_injecting.set(true);
+        simulation.inject_message(answer);
+        is_injecting.set(false);
+    }
+    assert!(simulation.get_counter("share_requests") > 1, "the first request still runs");
 }
 
 #[test]

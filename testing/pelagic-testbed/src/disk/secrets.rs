@@ -110,11 +110,11 @@ pub fn find_forbidden_secrets(
     findings
 }
 
-/// Skips a file that is being written or erased, and the floor, which is not confidential.
+/// Skips a file that is being written or erased, and the floor and the repair records, which are not confidential.
 fn read_secrets(data_directory: &Path) -> BTreeMap<SecretName, Secret> {
     let read_secret = |path: &Path| {
         let name = SecretName::parse_name(path.file_name()?.to_str()?)
-            .filter(|name| !matches!(name, SecretName::Floor(_)))?;
+            .filter(|name| !matches!(name, SecretName::Floor(_) | SecretName::RepairRecord { .. }))?;
         Some((name, *fs::read(path).ok()?.first_chunk().filter(|secret| **secret != [0; 32])?))
     };
     list_files(&data_directory.join("secrets")).iter().filter_map(|path| read_secret(path)).collect()
@@ -128,6 +128,7 @@ fn get_ceremony(name: &SecretName) -> Option<CeremonyId> {
         | SecretName::FreshKey(ceremony)
         | SecretName::InheritedKey(ceremony)
         | SecretName::Floor(ceremony)
+        | SecretName::RepairRecord { ceremony, .. }
         | SecretName::DealerSeed(ceremony) => Some(ceremony),
     }
 }

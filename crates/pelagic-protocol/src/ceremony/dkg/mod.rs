@@ -23,6 +23,7 @@ mod participation;
 mod parts;
 mod receiver;
 mod registry;
+mod repair_conflicts;
 mod repair_server;
 mod selection;
 mod session;
@@ -143,6 +144,9 @@ impl Ceremonies {
                 self.repairs.handle_answer(context, sender, request_id, answer);
             }
             CeremonyMessage::RepairRefusal { root } => self.repairs.handle_refusal(sender, root),
+            CeremonyMessage::RepairConflict { root, receivers } => {
+                self.repairs.handle_conflict(sender, root, &receivers)?
+            }
         }
         Ok(())
     }
@@ -394,7 +398,7 @@ impl Ceremonies {
     pub fn advance_repairs(
         &mut self,
         context: &mut Context,
-        (signer, log, objects): (&Signer, &ControlLog, &mut Objects),
+        (signer, log, objects): (&mut Signer, &ControlLog, &mut Objects),
         next_height: Height,
         peers: &Peers,
     ) {

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pelagic_dkg::{RepairQuery, RepairRequest};
+use pelagic_dkg::{RepairAnswer, RepairQuery, RepairRequest};
 use pelagic_rate_limit::{Rate, RateLimiter};
-use pelagic_safety::Signer;
+use pelagic_safety::{RepairObstacle, Signer};
 use pelagic_types::bytes::Bytes;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::CeremonyMessage;
@@ -16,12 +16,15 @@ use pelagic_types::misbehavior::Misbehavior;
 use super::jobs::CeremonyResult;
 use crate::ceremony::reconfiguration::ControlLog;
 use crate::context::Context;
+use crate::io::Event;
 use crate::job::JobQueue;
 use crate::sync::Objects;
 use crate::timer::Timer;
 
 /// The queries of one job, which may have waited for a second behind those of a handoff. Each takes 5 ms with 400 members.
 const MAX_BATCH_SIZE: usize = 16;
+/// The queries that may await the write of their receiver's record. A fresh key's write waits behind those.
+const MAX_UNRECORDED_COUNT: usize = 16;
 /// The answers to one member. Each has up to `48 q` bytes, which B6 does not pace.
 const ANSWER_RATE: Rate = Rate { cost_per_second: 1, burst: Duration::from_secs(8) };
 
@@ -75,10 +78,11 @@ impl RepairServer {
     }
 
     /// Starts the job for the first due queries that S20 allows, and drops the others before them. Their senders repeat those.
+    /// A query stays queued until the record of its receiver is durable.
     pub fn advance_queue(
         &mut self,
         context: &mut Context,
-        signer: &Signer,
+        signer: &mut Signer,
         log: &ControlLog,
         objects: &mut Objects,
     ) {
@@ -90,17 +94,43 @@ impl RepairServer {
         if let Some(due_at) = self.queue.iter().map(|queued| queued.due_at).filter(|time| *time > now).min() {
             context.set_timer(Timer::Control, due_at);
         }
-        let due = self.queue.extract_if(.., |queued| queued.due_at <= now);
-        let allowed = due.filter_map(|QueuedQuery { peer, request, query, .. }| {
-            let root = Some(Bytes(request.root)).filter(|root| signer.get_keys().has_share(root))?;
-            let (sharing, request_id) =
-                (objects.request_sharing(context, root)?, Bytes(request.compute_id()));
-            if !signer.get_keys().has_named_key(&sharing) {
-                context.send_message([peer], CeremonyMessage::RepairRefusal { root });
+        let (mut batch, mut unrecorded_count) = (Vec::new(), 0);
+        self.queue.retain(|QueuedQuery { peer, request, query, due_at }| {
+            if *due_at > now || batch.len() == MAX_BATCH_SIZE || unrecorded_count == MAX_UNRECORDED_COUNT {
+                return true;
             }
-            Some((peer, request_id, signer.create_repair_helper(log.get_epochs(), &sharing, request)?, query))
+            let held_root = Some(Bytes(request.root)).filter(|root| signer.get_keys().has_share(root));
+            let Some(sharing) = held_root.and_then(|root| objects.request_sharing(context, root)) else {
+                return false;
+            };
+            let (root, request_id) = (sharing.get_root(), Bytes(request.compute_id()));
+            let message = match signer.create_repair_helper(log.get_epochs(), &sharing, request.clone()) {
+                Ok(_) if *query == RepairQuery::Record => {
+                    CeremonyMessage::RepairAnswer { request_id, answer: RepairAnswer::Record }
+                }
+                Ok(helper) => {
+                    context.report_event(Event::RepairQueried {
+                        transcript_root: root,
+                        receiver: request.receiver,
+                        peer: *peer,
+                    });
+                    batch.push((*peer, request_id, helper, query.clone()));
+                    return false;
+                }
+                Err(RepairObstacle::MissingRecord(name)) => {
+                    context.generate_secret(signer, name);
+                    unrecorded_count += 1;
+                    return true;
+                }
+                Err(RepairObstacle::Unavailable) => return false,
+                Err(RepairObstacle::MissingKey) => CeremonyMessage::RepairRefusal { root },
+                Err(RepairObstacle::Conflict(receivers)) => {
+                    CeremonyMessage::RepairConflict { root, receivers }
+                }
+            };
+            context.send_message([*peer], message);
+            false
         });
-        let batch = Vec::from_iter(allowed.take(MAX_BATCH_SIZE));
         if batch.is_empty() {
             return;
         }

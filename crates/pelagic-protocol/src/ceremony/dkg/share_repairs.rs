@@ -14,6 +14,7 @@ use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
 use super::jobs::CeremonyResult;
+use super::repair_conflicts::RepairConflicts;
 use super::shares::Shares;
 use crate::ceremony::reconfiguration::{ControlLog, can_refresh_soon};
 use crate::context::Context;
@@ -24,9 +25,9 @@ use crate::timer::Timer;
 
 /// How long a member awaits a refresh before it repairs its share. One with a third of 400 members wiped takes about 20 s.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
-/// A round of queries ends after this many times `max_round_trip` without an answer, plus the time to connect to all.
+/// The queries are repeated after this many times `max_round_trip` without an answer, plus the time to connect to all.
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 8;
-/// That time doubles with each timeout that one of its helpers has caused, up to this often.
+/// The timeout of a round is that interval, doubled for each one that one of its helpers has caused, up to this often.
 const MAX_DOUBLING_COUNT: u32 = 3;
 
 /// The repairs in progress, by the root of their sharing.
@@ -40,6 +41,7 @@ struct ShareRepair {
     timeout_counts: BTreeMap<u16, u32>,
     /// The offenders, and the members that have refused.
     excluded: BTreeSet<u16>,
+    conflicts: RepairConflicts,
     stage: Stage,
 }
 
@@ -56,6 +58,8 @@ struct Round {
     request_id: Hash,
     queries: BTreeMap<u16, RepairQuery>,
     answers: BTreeMap<u16, RepairAnswer>,
+    /// When the round started, or last timed out.
+    started_at: Duration,
     /// When the queries were last sent, or the last answer arrived.
     active_at: Duration,
 }
@@ -139,6 +143,27 @@ impl ShareRepairs {
         }
     }
 
+    /// Continues the repair of `root` without either `sender`, or the `receivers` that it claims to have recorded (S20).
+    pub fn handle_conflict(
+        &mut self,
+        sender: PeerId,
+        root: Hash,
+        receivers: &[u16],
+    ) -> Result<(), Misbehavior> {
+        let Some(repair) = self.0.get_mut(&root) else { return Ok(()) };
+        let Some(helper) = repair.committee.find_index(&sender) else { return Ok(()) };
+        let member_count = repair.committee.get_size();
+        Misbehavior::check_count("receivers", receivers.len(), member_count.into())?;
+        repair.conflicts.add_claims(helper, receivers.iter().copied().filter(|index| *index < member_count));
+        if let Stage::Querying(round) = &repair.stage
+            && round.iterate_unanswered().any(|(other, _)| other == helper)
+            && round.receiver.get_request().helpers.iter().any(|other| receivers.contains(other))
+        {
+            repair.stage = Stage::Selecting;
+        }
+        Ok(())
+    }
+
     /// Continues the request of `receiver` with the `queries` that its evaluation has yielded.
     pub fn handle_queries(
         &mut self,
@@ -169,6 +194,7 @@ impl ShareRepair {
             starts_at,
             timeout_counts: BTreeMap::new(),
             excluded: BTreeSet::new(),
+            conflicts: RepairConflicts::default(),
             stage: Stage::Selecting,
         }
     }
@@ -188,9 +214,13 @@ impl ShareRepair {
                 self.stage = Stage::Evaluating;
                 return spawn_evaluation(context, round);
             }
-            Stage::Querying(round)
+            Stage::Querying(mut round)
                 if context.poll_deadline(Timer::Control, self.compute_deadline(context, &round)) =>
             {
+                if context.now < round.started_at + self.compute_timeout(context, &round) {
+                    return self.send_queries(context, round);
+                }
+                round.started_at = context.now;
                 round
                     .iterate_unanswered()
                     .for_each(|(helper, _)| *self.timeout_counts.entry(helper).or_default() += 1);
@@ -230,10 +260,11 @@ impl ShareRepair {
             .filter_map(|(peer, _)| self.committee.find_index(&peer))
             .filter(|index| *index != own_index && !self.excluded.contains(index))
             .collect();
+        helpers = self.conflicts.select_compatible(&helpers, self.committee.get_quorum())?;
         helpers.sort_by_key(|index| (self.timeout_counts.get(index), index.wrapping_sub(own_index)));
         helpers.truncate(self.committee.get_quorum());
         helpers.sort_unstable();
-        (helpers.len() == self.committee.get_quorum()).then_some(helpers)
+        Some(helpers)
     }
 
     fn start_round(
@@ -243,7 +274,14 @@ impl ShareRepair {
         queries: BTreeMap<u16, RepairQuery>,
     ) {
         let request_id = Bytes(receiver.get_request().compute_id());
-        let round = Round { receiver, request_id, queries, answers: BTreeMap::new(), active_at: context.now };
+        let round = Round {
+            receiver,
+            request_id,
+            queries,
+            answers: BTreeMap::new(),
+            started_at: context.now,
+            active_at: context.now,
+        };
         self.send_queries(context, round);
     }
 
@@ -259,11 +297,21 @@ impl ShareRepair {
         self.stage = Stage::Querying(round);
     }
 
+    /// Answers postpone the timeout of `round` only up to twice its length, since dishonest helpers can space theirs.
     fn compute_deadline(&self, context: &Context, round: &Round) -> Duration {
+        (round.active_at + self.compute_repeat_interval(context))
+            .min(round.started_at + self.compute_timeout(context, round) * 2)
+    }
+
+    fn compute_repeat_interval(&self, context: &Context) -> Duration {
+        context.config.max_round_trip * TIMEOUT_ROUND_TRIP_COUNT
+            + context.config.connection_delay_per_member * u32::from(self.committee.get_size())
+    }
+
+    fn compute_timeout(&self, context: &Context, round: &Round) -> Duration {
         let timeout_count = round.queries.keys().filter_map(|helper| self.timeout_counts.get(helper)).max();
-        let timeout = context.config.max_round_trip * TIMEOUT_ROUND_TRIP_COUNT
-            + context.config.connection_delay_per_member * u32::from(self.committee.get_size());
-        round.active_at + timeout * (1 << timeout_count.map_or(0, |count| MAX_DOUBLING_COUNT.min(*count)))
+        self.compute_repeat_interval(context)
+            * (1 << timeout_count.map_or(0, |count| MAX_DOUBLING_COUNT.min(*count)))
     }
 }
 
