@@ -12,3 +12,10 @@ A damaged sparse file arrived at its apparent size, which the check of the free 
 **Cost.** They are read once more. One that stays unreadable must be moved away by hand, which loses more than its one block; a running validator rewrites an unreadable block of digests within a day.
 
 **Test.** `migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_other_ones`, with the three names and a file of 40 extents in 64 MiB.
+
+## Old logs, and the history's anchor
+
+**Found by** a model testing upgrades, on processes. Logs, entries and committees of ended epochs are not backfilled, so the oldest member can have the only copy, which `migrate` zeroed.
+And with zeros for both `history/anchor.json` and the last records, the new host did not start.
+
+**Fix.** No blob counts as replaceable, nor does that anchor. Deciding by a blob's epoch would need the control log, and a blob with a zeroed block is lost as a whole anyway. The same test has these names, and moves the sharing away as the error advises.

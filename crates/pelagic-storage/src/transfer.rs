@@ -27,10 +27,8 @@ use crate::{BlobDirectory, HISTORY_DIRECTORY, Owner, RecordLocation, StorageErro
 const TRANSFER_FILE: &str = "transfer-v1.json";
 /// Far above the size of each file in `secrets/`. A longer one fails the verification.
 const MAX_SECRET_SIZE: u64 = 1 << 20;
-/// The blobs that peers store too, and serve. Any other one, such as evidence or a transcript, may be the only copy.
-const REPLICATED_BLOB_PREFIXES: [&str; 4] = ["committee-", "entry-", "log-", "sharing-"];
-/// The files of the history that identify the variants which this validator has served. No peer has them.
-const LOCAL_HISTORY_NAMES: [&str; 3] = ["digests-v1.bin", "originals-v1.bin", "variants"];
+/// The files of the history that no peer supplies: its anchor, and those that identify the variants which it has served.
+const LOCAL_HISTORY_NAMES: [&str; 4] = ["anchor.json", "digests-v1.bin", "originals-v1.bin", "variants"];
 const READ_SIZE: usize = 256 * BLOCK_SIZE;
 
 /// The content of [`TRANSFER_FILE`]. Version 0.4.0 writes only `transfer_id`.
@@ -69,13 +67,11 @@ fn list_sent_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     Ok(paths)
 }
 
-/// Returns whether a validator fetches the corrupt parts of the file `name` from its peers, or does without them.
+/// Returns whether a validator fetches the corrupt parts of the file `name` from its peers, or does without them. Any blob
+/// may be the only copy, since those of ended epochs are not backfilled.
 fn is_replaceable(name: &Path) -> bool {
-    let file_name = name.file_name().unwrap_or_default().to_string_lossy();
     name.strip_prefix(HISTORY_DIRECTORY)
         .is_ok_and(|name| !LOCAL_HISTORY_NAMES.iter().any(|local| name.starts_with(local)))
-        || name.starts_with("blobs")
-            && REPLICATED_BLOB_PREFIXES.iter().any(|prefix| file_name.starts_with(prefix))
 }
 
 /// Hashes the size of a file and its blocks that are not all zeros, since two file systems may differ in its holes.

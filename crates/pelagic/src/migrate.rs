@@ -113,7 +113,7 @@ fn copy_directory(
     // A running validator restores a corrupt secret from its memory, which a stop would lose.
     transfer::verify_secrets(directory)?;
     transfer::verify_readability(directory)
-        .context("nothing was changed; a running validator repairs its journal and digests, a roster must be submitted again or deleted, \
+        .context("nothing was changed; a running validator repairs its journal, digests and recent blobs, a roster must be submitted again or deleted, \
              and any other file that stays unreadable must be moved out of data_directory")?;
     let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn())
         .with_context(|| format!("cannot run {}", command.get_program().display()))?;

@@ -435,8 +435,14 @@ fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_
         ]);
         command.env("LD_PRELOAD", &library).output().unwrap()
     };
-    for name in [
+    let sharing_paths = network.list_files(0, "blobs", "sharing-");
+    let sharing_names =
+        sharing_paths.iter().map(|path| path.strip_prefix(&directory).unwrap().to_str().unwrap());
+    assert!(!sharing_paths.is_empty());
+    let names = [
         "rosters/9",
+        "blobs/log-9",
+        "history/anchor.json",
         "blobs/transcript-000000000009-0000",
         "blobs/archive-000000000009-0000",
         "blobs/offense-000000000007-0003-vote",
@@ -444,7 +450,8 @@ fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_
         "history/digests-v1.bin",
         "history/originals-v1.bin",
         "history/variants/variants-1",
-    ] {
+    ];
+    for name in names.into_iter().chain(sharing_names) {
         fs::create_dir_all(directory.join(name).parent().unwrap()).unwrap();
         fs::write(directory.join(name), "BAD-SECTOR").unwrap();
         assert_failure(&run_on_bad_disk(&network), name);
@@ -453,10 +460,8 @@ fn migration_carries_on_without_unreadable_public_blocks_and_fences_nothing_for_
     }
 
     let mut paths = list_data_files(&directory).unwrap();
-    paths.retain(|path| {
-        ["/sharing-", "/certificates-v1-"].iter().any(|part| path.to_string_lossy().contains(part))
-    });
-    assert!(paths.len() >= 2, "{paths:?}");
+    paths.retain(|path| path.to_string_lossy().contains("/certificates-v1-"));
+    assert!(!paths.is_empty());
     for path in &paths {
         fs::File::options().write(true).open(path).unwrap().write_all_at(b"BAD-SECTOR", 0).unwrap();
     }
