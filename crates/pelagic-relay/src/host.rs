@@ -21,7 +21,9 @@ use crate::epochs::{find_last_body, has_ceremony, validate_document};
 use crate::freshness::{Freshness, LIVENESS_TIMEOUT};
 use crate::retention::{Demand, Retention};
 use crate::upstream::{Upstream, Upstreams};
-use crate::upstream_status::{BEHIND, DISK_STALLED, Problem, UPSTREAMS_LOST, UpstreamStatus, select_status};
+use crate::upstream_status::{
+    BEHIND, DISK_STALLED, Problem, UPSTREAMS_LOST, UpstreamStatus, has_member_types, select_status,
+};
 
 pub(crate) struct RelayHost {
     history: Arc<History>,
@@ -199,7 +201,7 @@ impl Host for RelayHost {
                 .map(|upstream| DocumentSource { endpoint: &upstream.document_endpoint, can_deny: false }),
         );
         let is_valid = |document: &Value| {
-            document["members"].is_array()
+            has_member_types(document)
                 && can_forward(document)
                 && document["epoch"]
                     .as_u64()

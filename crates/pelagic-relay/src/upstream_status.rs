@@ -71,6 +71,27 @@ struct CeremonyTypes {
     transcript_root: Option<String>,
 }
 
+/// The types of an entry of `/v1/members` that the status page relies on.
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "it only checks the types")]
+struct MemberTypes {
+    address: String,
+    transport_key: Option<String>,
+    version: Option<String>,
+    reachable: Option<bool>,
+    round_trip_ms: Option<f64>,
+    last_vote_height: Option<u64>,
+    has_share: Option<bool>,
+    dealing: Option<String>,
+    participation: Option<f64>,
+}
+
+/// Returns whether each entry of the `members` of `document` is an object with the [`MemberTypes`].
+pub(crate) fn has_member_types(document: &Value) -> bool {
+    let is_valid = |member: &Value| member.is_object() && MemberTypes::deserialize(member).is_ok();
+    document["members"].as_array().is_some_and(|members| members.iter().all(is_valid))
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Problem {
     pub(crate) code: String,

@@ -466,3 +466,15 @@ fn epoch_document_that_the_next_tier_would_refuse_is_not_forwarded() {
     let relay = RunningRelay::start_ready(&directory, &[&padding.url]);
     assert_eq!(relay.fetch_path("/v1/epochs/0").status, 503);
 }
+
+#[test]
+fn relay_forwards_no_members_of_other_types() {
+    let (origin, validator) = start_validator(3);
+    // The mock reports its state as the address of a member.
+    *validator.status.lock().unwrap() = json!({"state": {"toString": null}});
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    relay.fetch_path("/v1/members").assert_error(503, "upstream_unavailable");
+    *validator.status.lock().unwrap() = json!({"state": "active"});
+    wait_until(|| relay.fetch_path("/v1/members").status == 200);
+}

@@ -105,3 +105,19 @@ fn discovering_relay_outlasts_its_upstream_also_across_a_restart() {
         (counts == [2, 2]).then_some(())
     });
 }
+
+#[test]
+fn relay_warns_of_a_validator_that_its_discovery_skips() {
+    let (workspace, ports) = (crate::support::process::Workspace::new(), PortBlock::reserve());
+    let (port, skipped_url) = (ports.base_port, format!("http://127.0.0.1:{}", ports.base_port + 2));
+    workspace.write_file("anchor.json", pelagic_test_support::TestChain::new(1, 4).anchor.to_json());
+    fs::create_dir(workspace.join("relay")).unwrap();
+    let candidates = serde_json::json!({"epoch": 0, "urls": [skipped_url], "scope": "public"});
+    workspace.write_file("relay/validators-v1.json", candidates.to_string());
+    let arguments = format!(
+        "relay --anchor anchor.json --data-directory relay --listen 127.0.0.1:{port} --upstream http://127.0.0.1:{} \
+         --discover-validators 1",
+        port + 1
+    );
+    workspace.spawn_command(&arguments, "relay.log").wait_for_output("discovery skips a validator");
+}
