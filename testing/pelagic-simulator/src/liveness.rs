@@ -187,7 +187,8 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
     }
     let status = node.get_status()?;
     // A key that it has registered for a replaced roster stays until a height is final under the new sharing.
-    let final_ceremony = simulation.checker.get_log().get_live_activations().first()?.open.header.ceremony;
+    let final_ceremony =
+        simulation.checker.get_log().get_retainable_activations().first()?.open.header.ceremony;
     let has_fresh_key = node.disk.lock_contents().secrets.keys().any(|name| {
         matches!(SecretName::parse_name(name), Some(SecretName::FreshKey(ceremony)) if ceremony > final_ceremony)
     });

@@ -34,8 +34,10 @@ pub(crate) struct ControlLog {
     committees: Vec<Arc<Committee>>,
     /// In order of activation.
     activations: Vec<Activation>,
-    /// The index of the newest activated sharing under which a height is final.
+    /// The index of the newest activated sharing under which a height is final, or whose receipt a collector can combine.
     final_activation_index: usize,
+    /// Likewise, but only of a receipt that a node has sent or stored.
+    receipt_activation_index: usize,
     /// By recipient, index of a later activation, and height: the other nodes that have sent a partial receipt.
     partial_receipts: BTreeMap<(usize, usize, u64), BTreeSet<usize>>,
     /// The Open entry of the running ceremony and its receivers.
@@ -52,6 +54,7 @@ impl ControlLog {
             committees: vec![genesis.committee.clone()],
             activations: Vec::new(),
             final_activation_index: 0,
+            receipt_activation_index: 0,
             partial_receipts: BTreeMap::new(),
             running: None,
             rosters: BTreeMap::new(),
@@ -122,6 +125,12 @@ impl ControlLog {
         &self.activations[self.final_activation_index..]
     }
 
+    /// Returns the activated sharings that no node must erase yet. A collector that could combine a receipt need not do so,
+    /// if the height is final under an earlier sharing first.
+    pub fn get_retainable_activations(&self) -> &[Activation] {
+        &self.activations[self.receipt_activation_index..]
+    }
+
     /// Checks P3 for the valid `certificate`. A final one supersedes the sharings before its own.
     pub fn check_certificate(&mut self, genesis: &Genesis, Certificate { body, receipt, .. }: &Certificate) {
         let (height, root) = (body.height, Bytes(body.committee_root));
@@ -133,6 +142,7 @@ impl ControlLog {
         let receivers = self.activations[index].open.header.receivers;
         assert_eq!(receivers, root, "P3: height {height} names a sharing of another committee");
         if receipt.is_some() {
+            self.receipt_activation_index = self.receipt_activation_index.max(index);
             self.final_activation_index = self.final_activation_index.max(index);
         }
     }

@@ -156,7 +156,7 @@ impl Secrets {
 
 /// Returns a secret of `node` that can no longer yield a share of a live or future sharing.
 pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<String> {
-    let live = log.get_live_activations();
+    let live = log.get_retainable_activations();
     let oldest = live.first()?.open.header;
     let opens = || live.iter().map(|activation| &activation.open).chain(log.get_running());
     let is_named = |secret: &[u8]| {
