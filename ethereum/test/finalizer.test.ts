@@ -333,6 +333,40 @@ for (const [cause, lostHash, nodeHeight] of [
   });
 }
 
+test("raises the tag after it has dropped a lost update that contradicts a certificate", async (context) => {
+  const { node, provider, certificates, finalizer, client } = await createFixture(context, 3);
+  await client.setHead(getHash(6));
+  withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(7, 5)));
+  const newest = { height: 5, block_hash: computeBlockHash(5) };
+  context.mock.method(certificates, "getNewest", () => newest);
+  const getTime = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => getTime() + TOKEN_LIFETIME_MS);
+  await finalizer.advanceFinality();
+  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(6), getHash(5)]);
+});
+
+test("raises the tag after an update whose connection was refused", async (context) => {
+  const { node, engine, certificates, finalizer, client } = await createFixture(context, 3);
+  await client.setHead(getHash(6));
+  const sendRequest = engine.sendRequest.bind(engine);
+  const refusal = Object.assign(new Error("connect"), { code: "ECONNREFUSED" });
+  const { mock } = context.mock.method(
+    engine,
+    "sendRequest",
+    (...parameters: Parameters<typeof sendRequest>) =>
+      String(parameters[0]).includes("forkchoiceUpdated")
+        ? Promise.reject(refusal)
+        : sendRequest(...parameters),
+  );
+  await assert.rejects(client.setHead(getHash(7)));
+  mock.restore();
+  const newest = { height: 5, block_hash: computeBlockHash(5) };
+  context.mock.method(certificates, "getNewest", () => newest);
+  await finalizer.advanceFinality();
+  assert.deepEqual([node.tags.latest, node.tags.finalized], [getHash(6), getHash(5)]);
+});
+
 for (const [name, isErased] of [
   ["", false],
   [" if the restart erases the state directory", true],

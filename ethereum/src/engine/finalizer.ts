@@ -36,13 +36,20 @@ export interface FinalityStatus {
   readonly isInterrupted: boolean;
 }
 
+interface ClientUpdate {
+  readonly headHash: string;
+  isValid: boolean;
+  /** Set if this one had no answer. It counts again if this one proves obsolete. */
+  predecessor?: ClientUpdate;
+}
+
 export class Finalizer {
   readonly #engine: EngineClient;
   readonly #certificates: CertificateSource;
   readonly #hasProxy: boolean;
   readonly #runExclusively = pLimit(1);
   /** The consensus client's last update. A new object stands for each one. */
-  #lastUpdate: { readonly headHash: string; isValid: boolean } | undefined;
+  #lastUpdate: ClientUpdate | undefined;
   /** The last `finalized` block that was sent, or read twice. */
   #expectedFinal: CertifiedBlock | undefined;
 
@@ -115,15 +122,24 @@ export class Finalizer {
         engine.chain.getHead(0),
       ]);
       // A node that has lost the block gets it from the consensus client, with a new update.
-      if (head === undefined || head.height < latest.height) return undefined;
+      if (head === undefined) return undefined;
+      if (head.height < latest.height) return this.#forgetUpdate(head);
       try {
         return await engine.chain.runWithRecheck(() => this.#amendForkChoice(choice));
       } catch (error) {
         const { code } = Problem.fromError(error);
-        if (code === "chain_diverged" || code === "no_certificates") return undefined;
+        if (code === "chain_diverged") return this.#forgetUpdate(head);
+        if (code === "no_certificates") return undefined;
         throw error;
       }
     });
+  }
+
+  /** Lets own updates continue, which would wait for the node to synchronize to the obsolete `head`. */
+  #forgetUpdate(head: Header): undefined {
+    const update = this.#lastUpdate;
+    if (update?.headHash === head.block_hash && !update.isValid)
+      this.#lastUpdate = update.predecessor;
   }
 
   /** Runs `step` under the lock. A timeout ends only the caller's wait, and does not release the lock. */
@@ -174,9 +190,18 @@ export class Finalizer {
         this.#amendForkChoice(requested),
       );
       if (choice === undefined) return undefined;
-      const update = { headHash: choice.headBlockHash.slice(2).toLowerCase(), isValid: false };
+      const predecessor = this.#lastUpdate;
+      const update: ClientUpdate = {
+        headHash: choice.headBlockHash.slice(2).toLowerCase(),
+        isValid: false,
+      };
       this.#lastUpdate = update;
-      const reply = await updates.sendUpdate(choice, formatBody(choice));
+      const reply = await updates.sendUpdate(choice, formatBody(choice)).catch((error: unknown) => {
+        // After a refused connection, the node has not received it.
+        if (updates.hasUnansweredUpdate) update.predecessor = predecessor;
+        else this.#lastUpdate = predecessor;
+        throw error;
+      });
       update.isValid = reply.isValid;
       return reply;
     });

@@ -79,6 +79,10 @@ export class UpdateChannel {
     };
   }
 
+  get hasUnansweredUpdate(): boolean {
+    return this.#unanswered !== undefined;
+  }
+
   /** Posts `body`, which names `choice`. It has no timeout, and throws unless the node has ended the call. */
   async sendUpdate(choice: ForkChoice, body = formatUpdate(choice)): Promise<UpdateReply> {
     const previous = this.#appliedChoice;
