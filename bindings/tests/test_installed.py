@@ -1,6 +1,7 @@
 """Installs both bindings in a temporary directory, as docs/bindings.md says, and tests them there."""
 
 import importlib
+import importlib.metadata
 import json
 import os
 import pickle
@@ -213,6 +214,10 @@ class PythonPackageTest(unittest.TestCase):
         Path("allowlist").write_text("pelagic_certificate.pelagic_certificate\n")
         script = 'PYTHONPATH=$2 "$1" -m mypy.stubtest --allowlist allowlist pelagic_certificate >&2'
         run_shell(script, sys.executable, sys.path[0])
+
+    def test_includes_license(self) -> None:
+        text = importlib.metadata.distribution("pelagic-certificate").read_text("licenses/LICENSE")
+        self.assertEqual(text, (ROOT / "LICENSE").read_text())
 
     def test_names_the_expected_types(self) -> None:
         self.assertEqual(verify_in_python(ANCHOR, bytearray(FINAL), True), decode_fields(FINAL))
