@@ -7,7 +7,7 @@
   A stop signal first finishes the update in progress. A stored update gets no copy: a new process may have no certificate yet, and would repeat [an old bug](new-stale-copy-of-lost-update.md).
 - **The wait.** With only that, a crash could stop the head for 2 minutes. So an update's token starts at an age of 45 s, and the wait ends once the node refuses that token twice and accepts a new one in between.
   An earlier `iat` had been rejected because it uses up the tolerance for clocks. It does not if a refused update is repeated with a new token, which the process then always uses.
-- **Cost.** One sync per update. A crash during an update without a visible effect stops the head for 15 s, as does a broken connection, which took 2 minutes. A node that never refuses a token needs 75 s.
+- **Cost.** One sync per update: with its removal, a median of 3 to 7 ms and at most 55 ms, in three runs of 500 on a shared disk. A crash during an update without a visible effect stops the head for 15 s, as does a broken connection, which took 2 minutes. A node that never refuses a token needs 75 s.
 - **Tests.** `engine-restart.test.ts`, with processes. `finalizer.test.ts`: "... of an earlier process", "continues 15 s after ...", "... whose clock is 50 s ahead".
 
 ## Without a file
