@@ -1,11 +1,11 @@
 //! The files that an operator supplies or receives.
 
 use std::fs::{DirBuilder, File};
-use std::io::{ErrorKind, Read};
+use std::io::Read;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use pelagic_certificate::TrustAnchor;
+use pelagic_certificate::{TrustAnchor, decode_text};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_files::*;
 use pelagic_types::bytes::{Bytes, Hash};
@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 /// The largest text file that [`read_text_file`] accepts. A genesis file of 1,000 members is about 1 MiB.
 pub const MAX_TEXT_FILE_SIZE: u64 = 16 << 20;
 
-/// Reads a UTF-8 file of at most [`MAX_TEXT_FILE_SIZE`] bytes, without its byte order mark.
+/// Reads a file of at most [`MAX_TEXT_FILE_SIZE`] bytes with [`decode_text`].
 pub fn read_text_file(path: &Path) -> Result<Zeroizing<String>, FileError> {
     let file = File::open(path).add_context("read", path)?;
     let size = file.metadata().add_context("read", path)?.len();
@@ -29,18 +29,14 @@ pub fn read_text_file(path: &Path) -> Result<Zeroizing<String>, FileError> {
 pub fn read_text(source: impl Read, size_hint: u64, path: &Path) -> Result<Zeroizing<String>, FileError> {
     let size = size_hint.min(MAX_TEXT_FILE_SIZE);
     // The exact capacity avoids reallocations, which would leave copies of secret keys in freed memory.
-    let mut text = Zeroizing::new(String::with_capacity(size as usize + 1));
-    match source.take(MAX_TEXT_FILE_SIZE + 1).read_to_string(&mut text) {
-        Err(error) if error.kind() == ErrorKind::InvalidData => return Err(FileError::invalid(path, error)),
-        result => result.add_context("read", path)?,
-    };
-    if text.len() as u64 > MAX_TEXT_FILE_SIZE {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(size as usize + 1));
+    source.take(MAX_TEXT_FILE_SIZE + 1).read_to_end(&mut bytes).add_context("read", path)?;
+    if bytes.len() as u64 > MAX_TEXT_FILE_SIZE {
         return Err(FileError::invalid(path, format!("it is larger than {MAX_TEXT_FILE_SIZE} bytes")));
     }
-    if text.starts_with('\u{feff}') {
-        text.remove(0);
-    }
-    Ok(text)
+    let text =
+        decode_text(&bytes).ok_or_else(|| FileError::invalid(path, "it is not UTF-8 or UTF-16 text"))?;
+    Ok(Zeroizing::new(text.into_owned()))
 }
 
 /// Reads a public JSON file with [`read_text_file`].

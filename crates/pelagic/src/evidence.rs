@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use pelagic_certificate::decode_text;
 use pelagic_devnet::files::encode_json;
 use pelagic_node::files::{read_anchor_file, read_genesis_file, restore_genesis_file};
 use pelagic_node::{NodeConfig, StoppedNode, describe_evidence};
@@ -68,24 +69,27 @@ pub fn run_evidence(arguments: &EvidenceArguments) -> Result<()> {
     Ok(stdout().write_all(&encode_json(&document))?)
 }
 
-/// Returns the text of `path`, cut just past the size limit.
-fn read_proof_file(path: &Path) -> std::io::Result<String> {
+/// Returns the contents of `path`, cut just past the size limit.
+fn read_proof_file(path: &Path) -> std::io::Result<Vec<u8>> {
     let reader: Box<dyn Read> =
         if path == Path::new("-") { Box::new(stdin()) } else { Box::new(File::open(path)?) };
-    std::io::read_to_string(reader.take(MAX_PROOF_FILE_SIZE + 1))
+    let mut contents = Vec::new();
+    reader.take(MAX_PROOF_FILE_SIZE + 1).read_to_end(&mut contents)?;
+    Ok(contents)
 }
 
 pub fn run_verify_evidence(arguments: &VerifyEvidenceArguments) -> Result<()> {
     let anchor = read_anchor_file(&arguments.anchor).mark_usage_error()?;
     let genesis = arguments.genesis.as_deref().map(read_genesis_file).transpose().mark_usage_error()?;
-    let text = read_proof_file(&arguments.proof)
+    let contents = read_proof_file(&arguments.proof)
         .with_context(|| format!("cannot read {}", arguments.proof.display()))
         .mark_usage_error()?;
     ensure!(
-        text.len() as u64 <= MAX_PROOF_FILE_SIZE,
+        contents.len() as u64 <= MAX_PROOF_FILE_SIZE,
         "invalid evidence: the input is larger than {MAX_PROOF_FILE_SIZE} bytes"
     );
-    let document = serde_json::from_str(text.trim_start_matches('\u{feff}')).context("invalid evidence")?;
+    let text = decode_text(&contents).context("invalid evidence: the input is not UTF-8 or UTF-16 text")?;
+    let document = serde_json::from_str(&text).context("invalid evidence")?;
     let finding =
         verify_evidence_with_genesis(&anchor, genesis.as_ref(), &document).context("invalid evidence")?;
     Ok(stdout().write_all(&encode_json(&finding))?)

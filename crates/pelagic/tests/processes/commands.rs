@@ -74,6 +74,12 @@ fn verify_reads_every_form_of_a_certificate() {
         assert_eq!(command.output().unwrap().stdout, expected.as_bytes());
     }
     workspace.expect_failure("verify --anchor anchor.json --require-final certificate", 1, "has no receipt");
+
+    // PowerShell redirects output as UTF-16.
+    let utf16_anchor =
+        Vec::from_iter(add_windows_encoding(&anchor).encode_utf16().flat_map(u16::to_le_bytes));
+    workspace.write_file("anchor.json", utf16_anchor);
+    assert_eq!(workspace.expect_success("verify --anchor anchor.json certificate"), expected);
 }
 
 #[test]

@@ -40,12 +40,14 @@ fn dishonest_member_is_proved_offline() {
             fetch_json(&format!("{url}/v1/evidence/{id}")).map(|document| (id, document))
         });
         assert_eq!(run_for_json(workspace, &format!("evidence {id} --url {url}")), document);
-        workspace.write_file("proof.json", format!("\u{feff}{document}\r\n"));
+        let utf16_units = Vec::from_iter(format!("\u{feff}{document}\r\n").encode_utf16());
+        workspace
+            .write_file("proof.json", Vec::from_iter(utf16_units.into_iter().flat_map(u16::to_le_bytes)));
         let finding = run_for_json(workspace, "verify-evidence --anchor devnet/anchor.json proof.json");
         assert_eq!((&finding["kind"], &finding["member"]), (&kind.into(), &expected_member));
 
         let unbound = serde_json::json!({"version": 1, "proof": document["proof"]});
-        workspace.write_file("unbound.json", unbound.to_string());
+        workspace.write_file("unbound.json", format!("\u{feff}{unbound}\r\n"));
         let arguments = "verify-evidence --anchor devnet/anchor.json unbound.json";
         workspace.expect_failure(arguments, 1, "no chain_binding");
         assert_eq!(run_for_json(workspace, &format!("{arguments} --genesis devnet/genesis.json")), finding);
