@@ -90,6 +90,14 @@ pub fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     Ok(paths)
 }
 
+/// Returns whether [`list_data_files`] would list a file at the relative path `name`.
+pub(crate) fn is_data_file(name: &Path) -> bool {
+    let (text, parent) = (name.to_string_lossy(), name.parent().unwrap_or(name).to_string_lossy());
+    FILE_PATTERN.is_match(&text)
+        && !text.starts_with(FENCE_FILE)
+        && (parent.is_empty() || DIRECTORY_PATTERN.is_match(&parent))
+}
+
 fn refuse_shared_subdirectory(directory: &Path, name: &str) -> Result<(), FileError> {
     let path = directory.join(name);
     let Some(LinkRecord { data_directory }) = allow_missing(read_json_file(&path.join(LINK_FILE)))? else {

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use pelagic_crypto::sha256::Sha256;
 use pelagic_types::bytes::{Bytes, Hash};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tar::{Archive, Builder, EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
 use zeroize::Zeroizing;
 
-use crate::data_files::list_data_files;
+use crate::data_files::{is_data_file, list_data_files};
 use crate::erasure_record::ErasureRecord;
 use crate::files::{
     BLOCK_SIZE, Disk, DiskFile, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, encode_json,
@@ -287,7 +287,8 @@ fn unpack_files(input: impl Read, directory: &Path) -> Result<(), FileError> {
         let mut entry = entry.add_context("receive", directory)?;
         let name = entry.path().add_context("receive", directory)?.into_owned();
         let is_file = matches!(entry.header().entry_type(), EntryType::Regular | EntryType::GNUSparse);
-        if !is_file || !name.components().all(|component| matches!(component, Component::Normal(_))) {
+        // Any other name would prevent the erasure of a failed copy.
+        if !is_file || !is_data_file(&name) {
             return Err(FileError::invalid(
                 directory,
                 format!("the stream has the unexpected entry {name:?}"),
