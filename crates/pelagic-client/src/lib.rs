@@ -74,4 +74,6 @@ pub use json_size::estimate_decoded_size;
 pub use options::{ClientOptions, DEFAULT_GRACE_PERIOD};
 pub use pelagic_certificate::{FinalCertificate, TrustAnchor, VerifiedParticipation};
 pub use queries::RoundOutcome;
+#[cfg(feature = "fuzzing")]
+pub use subscription::fuzzing::check_subscription;
 pub use watcher::Watcher;

@@ -1,5 +1,8 @@
 //! One endpoint's stream of unverified certificates: a WebSocket if the endpoint offers one, or else server-sent events.
 
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
+
 use std::time::Duration;
 
 use futures_util::FutureExt;

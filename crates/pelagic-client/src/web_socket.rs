@@ -60,18 +60,20 @@ pub(crate) async fn open_web_socket(
     }
     let connection =
         hyper::upgrade::on(response).await.map_err(|error| EndpointError::from_transport(&error))?;
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_SIZE)
-        .write_buffer_size(0)
-        .max_write_buffer_size(MAX_WRITE_BUFFER_SIZE)
-        .max_message_size(Some(MAX_MESSAGE_SIZE))
-        .max_frame_size(Some(MAX_MESSAGE_SIZE));
-    Ok(Ok(WebSocket(
-        WebSocketStream::from_raw_socket(TokioIo::new(connection), Role::Client, Some(config)).await,
-    )))
+    Ok(Ok(WebSocket::from_connection(connection).await))
 }
 
 impl WebSocket {
+    pub(crate) async fn from_connection(connection: Upgraded) -> Self {
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_SIZE)
+            .write_buffer_size(0)
+            .max_write_buffer_size(MAX_WRITE_BUFFER_SIZE)
+            .max_message_size(Some(MAX_MESSAGE_SIZE))
+            .max_frame_size(Some(MAX_MESSAGE_SIZE));
+        Self(WebSocketStream::from_raw_socket(TokioIo::new(connection), Role::Client, Some(config)).await)
+    }
+
     pub(crate) async fn send_text(&mut self, text: String) -> Result<(), EndpointError> {
         self.0.send(Message::text(text)).await.map_err(|error| EndpointError::from_transport(&error))
     }

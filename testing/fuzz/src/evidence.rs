@@ -1,5 +1,7 @@
 //! Proofs of misbehavior.
 
+use std::sync::LazyLock;
+
 use pelagic_crypto::bls::sign_message;
 use pelagic_protocol::types::identifiers::{Height, InstanceId, View};
 use pelagic_protocol::types::statement::{Statement, Value, Vote};
@@ -14,6 +16,8 @@ use crate::properties::decode_bounded;
 
 /// No proof shows anything but the one offense that was committed.
 pub fn check_evidence(input: &[u8]) {
+    // Its allocations are no part of the decoding.
+    LazyLock::force(&TRACE);
     if let Ok(finding) = decode_bounded(input, |_| verify_proof(input)) {
         assert_eq!(finding.id, EvidenceId::DoubleVote { epoch: 0, index: FAULTY_MEMBER });
     }

@@ -15,6 +15,8 @@ mod properties;
 mod protocol;
 mod segments;
 mod serving;
+mod subscription;
+mod transfer;
 
 pub use ceremony::{
     check_aggregate, check_bundle, check_complaint, check_completion, check_dealing, check_encryption,
@@ -32,6 +34,8 @@ pub use progress::{check_announcement, check_progress};
 pub use protocol::{check_entry, check_message, check_record, check_sharing, check_validator};
 pub use segments::{check_chunk, check_export, check_manifest};
 pub use serving::check_tls;
+pub use subscription::check_subscription;
+pub use transfer::check_transfer;
 
 /// A target's name with one valid input.
 pub type Seed = (&'static str, Vec<u8>);
@@ -54,6 +58,8 @@ pub fn generate_seeds() -> Vec<Seed> {
         // A request to connect to 127.0.0.1:7400.
         vec![("sentry", vec![2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 127, 0, 0, 1, 0xe8, 0x1c])],
         serving::generate_seeds(),
+        subscription::generate_seeds(),
+        transfer::generate_seeds(),
     ]
     .concat()
 }
