@@ -4,8 +4,8 @@ use pelagic_devnet::chain::{Block, derive_block};
 
 use crate::schedule::{Schedule, derive_seed};
 
-/// Returns the block of `height` on `parent_hash` that half `side` (0 or 1) of the committee sees first.
-/// The two sides differ only at a fork.
+/// Returns the block of `height` on `parent_hash` that the part `side` of the committee sees first.
+/// The sides differ only at a fork.
 pub fn derive_scheduled_block(
     seed: u64,
     schedule: &Schedule,

@@ -117,6 +117,8 @@ pub struct FeedSettings {
     pub fork_percent: u64,
     /// The period of further forks; 0 disables them.
     pub fork_every_rounds: u64,
+    /// The number of blocks at a fork. Member `index` sees block `index % fork_side_count` first.
+    pub fork_side_count: u32,
     /// The group that replaces the second half. It also receives the first half's blocks without delay.
     pub fork_group: Option<String>,
     /// How much later a validator receives the other half's blocks.
@@ -140,6 +142,7 @@ impl Default for FeedSettings {
             skip_percent: 0,
             fork_percent: 0,
             fork_every_rounds: 0,
+            fork_side_count: 2,
             fork_group: None,
             fork_delay_ms: 100,
             burst_every_rounds: 0,
@@ -160,6 +163,8 @@ pub struct ClientSettings {
     pub pollers: usize,
     /// Clients that request single heights and ranges, mostly recent ones.
     pub readers: usize,
+    /// Whether one more client per server follows its stream through every fault. Its latency is not measured.
+    pub follows_every_server: bool,
     /// The pause between the requests of one poller or reader.
     pub request_interval_ms: u64,
     /// Relay processes of a run on one machine, per region. A hosts file sets them per host instead.
@@ -168,7 +173,14 @@ pub struct ClientSettings {
 
 impl Default for ClientSettings {
     fn default() -> Self {
-        Self { subscribers: 8, pollers: 16, readers: 8, request_interval_ms: 100, relays: 1 }
+        Self {
+            subscribers: 8,
+            pollers: 16,
+            readers: 8,
+            follows_every_server: false,
+            request_interval_ms: 100,
+            relays: 1,
+        }
     }
 }
 
@@ -524,6 +536,8 @@ impl Scenario {
             );
             ensure!((1..=size).contains(&count), "faults.count {count} is outside 1..={size}");
         }
+        let side_count = self.feed.fork_side_count;
+        ensure!((2..=4).contains(&side_count), "fork_side_count {side_count} is outside 2..=4");
         let fault_targets = (self.faults.iter())
             .filter(|fault| fault.target != TARGET_COLLECTOR && fault.count.is_none())
             .map(|fault| &fault.target);

@@ -17,7 +17,7 @@ pub struct Slot {
     /// Milliseconds from the start of the chain until the block exists: the round's due time, or the
     /// end of its burst. Latency is measured from then.
     pub release_ms: u64,
-    /// The height has two blocks.
+    /// The height has several blocks.
     pub forks: bool,
 }
 

@@ -35,7 +35,7 @@ pub fn check_single_chain(history: &History) -> Verdict {
             violations
                 .push(format!("the parent_hash of height {height} is not the block certified below it"));
         }
-        let was_submitted = (0..2).any(|side| {
+        let was_submitted = (0..history.scenario.feed.fork_side_count).any(|side| {
             derive_scheduled_block(
                 history.scenario.seed,
                 &history.schedule,

@@ -1,15 +1,22 @@
 //! A compact summary of the certificates on a host's disks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
+    fs,
     ops::Range,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+use super::damage::list_files;
+
+/// In an encoded certificate.
+const HEIGHT_OFFSET: usize = 9;
+const BLOCK_HASH_OFFSET: usize = 29;
 
 /// One line of `pelagic audit --list`.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -89,8 +96,32 @@ fn audit_disk(program: &Path, data_directory: &Path) -> Result<BTreeSet<StoredCe
         })
     };
     let listing = String::from_utf8(output.stdout)?;
-    listing
-        .lines()
-        .map(|line| parse_line(line).with_context(|| format!("unexpected audit line {line:?}")))
-        .collect()
+    let stored_blocks = search_blocks(data_directory);
+    let check_line = |line: &str| {
+        let listed = parse_line(line).with_context(|| format!("unexpected audit line {line:?}"))?;
+        let is_stored = stored_blocks.contains(&(listed.height, listed.block_hash));
+        ensure!(is_stored, "audit lists height {}, but no file has its certificate", listed.height);
+        Ok(listed)
+    };
+    listing.lines().map(check_line).collect()
+}
+
+/// Returns the height and the block hash of whatever begins like a certificate in the journal or the history. It uses none of
+/// the product's readers.
+fn search_blocks(data_directory: &Path) -> HashSet<(u64, [u8; 32])> {
+    let mut paths = list_files(data_directory);
+    paths.retain(|path| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.starts_with("journal-") || path.parent().is_some_and(|parent| parent.ends_with("history"))
+    });
+    let mut blocks = HashSet::new();
+    for content in paths.iter().filter_map(|path| fs::read(path).ok()) {
+        // The version, and the high half of the epoch.
+        for offset in memchr::memmem::find_iter(&content, &[1, 0, 0, 0, 0]) {
+            let height = content.get(offset + HEIGHT_OFFSET..).and_then(<[u8]>::first_chunk);
+            let block_hash = content.get(offset + BLOCK_HASH_OFFSET..).and_then(<[u8]>::first_chunk);
+            blocks.extend(height.copied().map(u64::from_be_bytes).zip(block_hash.copied()));
+        }
+    }
+    blocks
 }

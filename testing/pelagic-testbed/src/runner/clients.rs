@@ -86,6 +86,11 @@ pub fn spawn_clients(
     for number in 0..settings.readers {
         others.spawn(create_client("reader", number).read_history());
     }
+    if settings.follows_every_server {
+        for server_index in 0..context.layout.servers.len() {
+            others.spawn(create_client("follower", server_index).follow_server(server_index));
+        }
+    }
     Ok(())
 }
 
@@ -194,6 +199,19 @@ impl Client {
                 next_height,
             });
             drop(timeout(self.extend_timeout(RESUME_INTERVAL), stream).await);
+            self.wait_interval().await;
+        }
+    }
+
+    /// Follows one server from the first height, and resumes there after each of its faults.
+    async fn follow_server(self, server_index: usize) {
+        let (context, mut next_height) = (&self.context, FIRST_HEIGHT);
+        let server = &context.layout.servers[server_index];
+        while next_height <= context.schedule.get_last_height() {
+            if context.is_server_staying(server) {
+                let create_request = |next_height| Request::ResumedStream { next_height };
+                drop(self.follow_stream(server, &mut next_height, create_request).await);
+            }
             self.wait_interval().await;
         }
     }

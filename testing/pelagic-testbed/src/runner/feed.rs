@@ -23,9 +23,9 @@ use crate::{
 const MAX_PENDING_HEIGHTS: u64 = 1024;
 
 struct ChainNode {
-    /// The half of the committee that the validator belongs to at a fork.
+    /// The part of the committee that the validator belongs to at a fork.
     side: u32,
-    /// The further delay of the other side's blocks.
+    /// The further delay of the other sides' blocks.
     fork_delay_ms: u64,
     /// The delay of every block.
     delay_ms: u64,
@@ -50,7 +50,8 @@ pub async fn feed_validators(
             start_epoch(&context, &deployment, progress, &mut nodes, &mut links)?;
         }
         let elapsed_ms = get_time_ms().saturating_sub(start_ms);
-        let branches = [0, 1].map(|side| build_branch(&context, progress, side, elapsed_ms));
+        let sides = 0..context.scenario.feed.fork_side_count;
+        let branches = Vec::from_iter(sides.map(|side| build_branch(&context, progress, side, elapsed_ms)));
         let mut next_ms = u64::MAX - start_ms;
         for (validator, link) in links.iterate_links() {
             for description in link.take_refusals() {
@@ -94,7 +95,7 @@ fn start_epoch(
             let index = deployment.get_plan().get_member_index(validator);
             let is_in_fork_group = fork_indices.as_ref().map(|indices| indices.contains(&index.into()));
             let node = ChainNode {
-                side: is_in_fork_group.map_or(u32::from(index % 2), u32::from),
+                side: is_in_fork_group.map_or(u32::from(index) % scenario.feed.fork_side_count, u32::from),
                 fork_delay_ms: if is_in_fork_group == Some(true) { 0 } else { scenario.feed.fork_delay_ms },
                 delay_ms: if late_indices.contains(&index.into()) { scenario.feed.late_ms } else { 0 },
                 submitted_blocks: HashMap::new(),
@@ -137,12 +138,14 @@ impl ChainNode {
         context: &Context,
         validator: u32,
         link: &ChainLink,
-        branches: &[Vec<(Block, u64)>; 2],
+        branches: &[Vec<(Block, u64)>],
         elapsed_ms: u64,
     ) -> u64 {
         let (seed, feed) = (context.scenario.seed, &context.scenario.feed);
         let mut next_ms = u64::MAX;
-        for (side, side_delay_ms) in [(self.side, 0), (1 - self.side, self.fork_delay_ms)] {
+        for offset in 0..feed.fork_side_count {
+            let side = (self.side + offset) % feed.fork_side_count;
+            let side_delay_ms = if offset == 0 { 0 } else { self.fork_delay_ms };
             for (block, release_ms) in &branches[side as usize] {
                 if self.submitted_blocks.contains_key(&block.block_hash) {
                     continue;
