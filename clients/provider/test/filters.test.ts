@@ -28,6 +28,14 @@ async function emitEvents(keys: readonly number[]): Promise<void> {
   }
 }
 
+function createFilterStore(records: Map<string, string>): FilterStore {
+  return {
+    readRecord: async (id) => records.get(id),
+    writeRecord: async (id, record) => void records.set(id, record),
+    deleteRecord: async (id) => records.delete(id),
+  };
+}
+
 const listValues = (logs: Json[]): number[] => logs.map(({ data }) => Number(data));
 
 test("ethers and viem get each event of a batch of final blocks once, as from the node", async (context) => {
@@ -103,11 +111,7 @@ test("returns each final log of its range once, through concurrent, failed and a
 
 test("a stored filter continues in another provider, and reports a delivery that never ended", async () => {
   const records = new Map<string, string>();
-  const filterStore: FilterStore = {
-    readRecord: async (id) => records.get(id),
-    writeRecord: async (id, record) => void records.set(id, record),
-    deleteRecord: async (id) => records.delete(id),
-  };
+  const filterStore = createFilterStore(records);
   const restartProvider = () => chain.createProvider({ filterStore });
   const first = restartProvider();
   const id = await first.sendCall("eth_newFilter", { address, topics: [null] });
@@ -141,4 +145,17 @@ test("a stored filter continues in another provider, and reports a delivery that
   await assertRejects(pollFilter(), "filter_unknown", /corrupt/);
   assert.equal(await restartProvider().sendCall("eth_uninstallFilter", id), true);
   assert.equal(records.size, 0);
+});
+
+test("a stored filter delivers the logs of a poll during which its provider has crashed", {
+  todo: "expected to fail: JSON-RPC has no acknowledgement, so they may have arrived",
+}, async () => {
+  const filterStore = createFilterStore(new Map());
+  const first = chain.createProvider({ filterStore });
+  const id = await first.sendCall("eth_newFilter", { address });
+  const call = { method: "eth_getFilterChanges", params: [id] };
+  await emitEvents([110]);
+  await chain.finalizeBlocks(0);
+  await first.request(call, { isDelivered: new Promise(() => {}) });
+  assert.deepEqual(listValues(await chain.createProvider({ filterStore }).request(call)), [111]);
 });

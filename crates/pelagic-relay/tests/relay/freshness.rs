@@ -117,3 +117,18 @@ fn suspended_relay_withholds_the_latest_height_until_a_new_proof() {
     set_progress(&validator, |_| {});
     wait_until(|| relay.fetch_latest_height() == 6);
 }
+
+/// Expected to fail: "A relay's memory snapshot" in docs/known-issues.md. `copy` has the state of `original` at height 3, and
+/// has received no later height, as after a snapshot whose clock has not advanced.
+#[test]
+#[should_panic(expected = "P5: ")]
+fn relay_that_resumes_without_a_jump_of_its_clock_does_not_lower_the_latest_height() {
+    let (origins, directories) = ([3; 2].map(start_origin), [(); 2].map(|()| TempDir::new().unwrap()));
+    let [original, copy] =
+        [0, 1].map(|index| RunningRelay::start_ready(&directories[index], &[&origins[index].url]));
+    origins[0].publish_certificates(&CHAIN.sign_range(4..=6));
+    wait_until(|| original.fetch_latest_height() == 6);
+    drop(original);
+    let is_withheld = copy.fetch_path("/v1/certificates/latest").status == 503;
+    assert!(is_withheld || copy.fetch_latest_height() == 6, "P5: the latest height has fallen from 6");
+}

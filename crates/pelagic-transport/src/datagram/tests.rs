@@ -463,6 +463,18 @@ fn sweep_probes_each_peer_once_per_cycle_and_accelerates_after_a_failure() {
     assert!(probed.into_iter().eq(peers) && tick_count <= 4, "{tick_count}");
 }
 
+/// Expected to fail: "An inexact margin" in docs/known-issues.md. Only a probe shows the crash of a peer whose session is
+/// idle, and the margin counts it until then.
+#[test]
+#[should_panic(expected = "of 33 peers are probed")]
+fn each_peer_of_a_committee_of_34_is_probed_within_two_seconds() {
+    let (origin, peers) = (Instant::now(), (0..33).map(|byte| PeerId([byte; 32])));
+    let mut sweep = Sweep::new(origin);
+    let batches = (0..=8).flat_map(|tick| sweep.poll_tick(origin + SECOND / 4 * tick, peers.clone(), false));
+    let probed_count = std::collections::BTreeSet::from_iter(batches.flatten()).len();
+    assert!(probed_count == peers.len(), "only {probed_count} of 33 peers are probed");
+}
+
 #[test]
 fn silent_host_causes_one_probe_of_every_peer_within_five_seconds() {
     let (origin, peers) = (Instant::now(), (0..=255).map(|byte| PeerId([byte; 32])));

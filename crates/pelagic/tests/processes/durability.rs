@@ -116,6 +116,26 @@ fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
     });
 }
 
+/// Expected to fail: "One submission at a time on a slow disk" in docs/known-issues.md. A reply awaits the running write, its
+/// own, and the one that confirms it. So it exceeds a round of which a sync takes 40%.
+#[test]
+#[should_panic(expected = "P6: ")]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn chain_node_that_awaits_each_reply_keeps_up_with_rounds_of_two_and_a_half_syncs() {
+    let mut network = start_network();
+    let trigger_path = restart_with_fault(&mut network, 0..1, "SLOW_SYNC");
+    network.finalize_height(FINAL_HEIGHT + 1);
+    fs::write(&trigger_path, "").unwrap();
+    for height in FINAL_HEIGHT + 2..FINAL_HEIGHT + 8 {
+        let block = derive_main_block(height);
+        (1..4).for_each(|index| network.nodes[index].submit_block(&block));
+        let start = Instant::now();
+        network.nodes[0].submit_block(&block);
+        let duration = start.elapsed();
+        assert!(duration <= SYNC_DURATION * 5 / 2, "P6: the reply for height {height} takes {duration:?}");
+    }
+}
+
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn hung_sync_of_the_history_is_a_stalled_disk() {

@@ -15,6 +15,7 @@ mod health;
 mod identities;
 mod isolation;
 mod late_receivers;
+mod leaked_identities;
 mod locks;
 mod lost_registrations;
 mod lost_votes;
