@@ -40,14 +40,31 @@ fn measure_burst(simulation: &mut Simulation, count: u64) -> (Duration, u64) {
     (simulation.now - started_at, (simulation.get_counter("certification_messages") - message_count) / count)
 }
 
-#[test]
-fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewer_messages() {
-    let mut simulation = Simulation::new(Parameters {
+fn create_regional_simulation(seed: u64) -> Simulation {
+    Simulation::new(Parameters {
         committee_size: 13,
         epoch_length: 1000,
         regional_loss_probability: Some(0.0),
-        ..Parameters::new_fault_free(1)
-    });
+        ..Parameters::new_fault_free(seed)
+    })
+}
+
+/// Expected to fail in about a third of the seeds: "The first heights after a start" in docs/known-issues.md. Three collectors
+/// per step and one outcome per member are 156 messages, which leaves none for the leases that a start renews.
+#[test]
+#[should_panic(expected = "messages per height")]
+fn burst_of_40_blocks_after_a_start_takes_at_most_156_messages_per_height() {
+    for seed in 1..48 {
+        let mut simulation = create_regional_simulation(seed);
+        stop_chain_at(&mut simulation, 3);
+        let [_, message_count] = [1, 40].map(|count| measure_burst(&mut simulation, count).1);
+        assert!(message_count <= 156, "seed {seed} takes {message_count} messages per height");
+    }
+}
+
+#[test]
+fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewer_messages() {
+    let mut simulation = create_regional_simulation(1);
     let traffic = record_traffic(&mut simulation, |_| true);
     stop_chain_at(&mut simulation, 3);
     let [(_, single_count), (duration, burst_count)] =
@@ -98,12 +115,7 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
 /// the height is final.
 #[test]
 fn burst_takes_one_outcome_per_member_and_step_once_the_collectors_have_settled() {
-    let mut simulation = Simulation::new(Parameters {
-        committee_size: 13,
-        epoch_length: 1000,
-        regional_loss_probability: Some(0.0),
-        ..Parameters::new_fault_free(1)
-    });
+    let mut simulation = create_regional_simulation(1);
     stop_chain_at(&mut simulation, 20);
     let traffic = record_traffic(&mut simulation, |_| true);
     let (duration, _) = measure_burst(&mut simulation, 40);

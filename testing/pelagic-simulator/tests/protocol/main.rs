@@ -29,6 +29,7 @@ mod refusals;
 mod repair;
 mod reserves;
 mod restarts;
+mod scarce_resources;
 mod seeds;
 mod segments;
 mod short_rounds;

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, InstanceId};
-use pelagic_protocol::types::message::{Message, Wait};
-use pelagic_protocol::types::report;
 use pelagic_protocol::types::statement::Vote;
 use pelagic_simulator::overload::{
     Overload, Resource, measure_catch_up, measure_drain_time, measure_genesis, measure_handoff, start_chain,
@@ -14,6 +12,9 @@ use pelagic_simulator::overload::{
 use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Placement, Plan, Simulation, Step};
 
 use crate::support::{get_vote, record_traffic, wait_for_height, wait_until};
+
+/// A test that is expected to fail ends at its first late seed.
+const SEARCHED_SEED_COUNT: u64 = 48;
 
 fn assert_backlog_drains(overload: Overload) {
     let report = overload.measure_overload(overload.build_parameters(0));
@@ -128,18 +129,27 @@ fn start_chain_on_busy_links(mut parameters: Parameters, utilization: f64) -> Si
     simulation
 }
 
-/// No ceremony runs, and the queueing delay exceeds `max_round_trip`.
 #[test]
 fn backlog_drains_if_votes_wait_in_queues_until_their_view_expires() {
-    for seed in 0..3 {
-        let mut simulation = start_chain_on_busy_links(Parameters::new_with_hardware(seed, 16), 0.5);
-        simulation.withhold_blocks(15);
-        let duration = measure_drain_time(&mut simulation);
-        assert!(
-            duration.is_some_and(|duration| duration < Duration::from_secs(40)),
-            "seed {seed}: {duration:?}"
-        );
-    }
+    (0..3).for_each(|seed| assert_drains_behind_queued_votes(seed, 0.5));
+}
+
+/// Expected to fail in about a fifth of the seeds: "The slowest links" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "P6: ")]
+fn backlog_drains_if_votes_wait_in_queues_of_links_at_75_percent() {
+    (0..SEARCHED_SEED_COUNT).for_each(|seed| assert_drains_behind_queued_votes(seed, 0.75));
+}
+
+/// No ceremony runs, and the queueing delay exceeds `max_round_trip`.
+fn assert_drains_behind_queued_votes(seed: u64, utilization: f64) {
+    let mut simulation = start_chain_on_busy_links(Parameters::new_with_hardware(seed, 16), utilization);
+    simulation.withhold_blocks(15);
+    let duration = measure_drain_time(&mut simulation);
+    assert!(
+        duration.is_some_and(|duration| duration < Duration::from_secs(40)),
+        "P6: seed {seed} takes {duration:?}"
+    );
 }
 
 /// Restarts all but `down_count` members, on links without datagrams that lose 2% and are used to `utilization`.
@@ -156,14 +166,23 @@ fn assert_restart_drains(parameters: Parameters, down_count: usize, utilization:
     assert!(duration.is_some_and(|duration| duration <= limit), "P6: seed {seed} takes {duration:?}");
 }
 
-/// The restart fills the queues before the first probe.
 #[test]
 fn backlog_drains_after_a_restart_of_all_behind_full_queues() {
-    for seed in 0..3 {
-        let parameters =
-            Parameters { max_latency: Duration::from_millis(20), ..Parameters::new_with_hardware(seed, 16) };
-        assert_restart_drains(parameters, 0, 0.5, Duration::from_secs(60));
-    }
+    (0..3).for_each(|seed| assert_drains_behind_full_queues(seed, 0.5));
+}
+
+/// Expected to fail in most seeds: "The slowest links" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "P6: ")]
+fn backlog_drains_after_a_restart_of_all_behind_full_queues_of_links_at_75_percent() {
+    (0..SEARCHED_SEED_COUNT).for_each(|seed| assert_drains_behind_full_queues(seed, 0.75));
+}
+
+/// The restart fills the queues before the first probe.
+fn assert_drains_behind_full_queues(seed: u64, utilization: f64) {
+    let parameters =
+        Parameters { max_latency: Duration::from_millis(20), ..Parameters::new_with_hardware(seed, 16) };
+    assert_restart_drains(parameters, 0, utilization, Duration::from_secs(60));
 }
 
 /// With datagrams, on one site, and beside handoffs. `first_step` precedes the calibration of the links.
@@ -252,20 +271,25 @@ fn backlog_drains_within_20_seconds_beside_ceremonies_on_the_slowest_links() {
     assert_drains_on_the_slowest_links(Duration::from_secs(20));
 }
 
-/// The queues exceed the acknowledgement timeout, so the streams close.
 #[test]
 fn reconnections_repeat_only_the_lowest_heights_of_a_backlog_under_overload() {
-    let stall_counts = Vec::from_iter((0..16).filter_map(check_reconnections_under_overload).take(4));
-    assert_eq!(stall_counts.len(), 4, "too few seeds send a vote above the lowest heights");
-    assert!(stall_counts.iter().any(|count| *count > 6), "only {stall_counts:?} connections stalled");
+    let voting_count = (0..16).filter(|seed| check_reconnections_under_overload(*seed, 0.5)).take(4).count();
+    assert_eq!(voting_count, 4, "too few seeds send a vote above the lowest heights");
 }
 
-/// Returns how many connections have stalled, unless no vote above the lowest heights was sent.
-fn check_reconnections_under_overload(seed: u64) -> Option<u64> {
+/// Expected to fail in about a fifth of the seeds: "The slowest links" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "overload: ")]
+fn reconnections_repeat_only_the_lowest_heights_on_links_at_75_percent() {
+    (0..SEARCHED_SEED_COUNT).for_each(|seed| _ = check_reconnections_under_overload(seed, 0.75));
+}
+
+/// The queues exceed the acknowledgement timeout, so the streams close. Returns whether a vote above the lowest heights was sent.
+fn check_reconnections_under_overload(seed: u64, utilization: f64) -> bool {
     let mut parameters = Parameters::new_with_hardware(seed, 4);
     parameters.get_hardware().has_datagrams = false;
     let mut simulation = start_chain(parameters);
-    let limit = Step::LimitCapacity(Resource::Link, 0.5);
+    let limit = Step::LimitCapacity(Resource::Link, utilization);
     simulation.execute_steps(&[limit, Step::ScaleCapacity(Resource::Link, 0.25)]);
     simulation.advance_time(Duration::from_secs(5));
     simulation.execute_steps(&[Step::ScaleCapacity(Resource::Link, 4.0)]);
@@ -281,19 +305,14 @@ fn check_reconnections_under_overload(seed: u64) -> Option<u64> {
             {
                 *copy_counts.entry((envelope.sender, envelope.recipient, height)).or_insert(0) += 1;
             }
-            // A copy that the recipient has asked for is no repetition for a connection (C12).
-            if let Message::Wait(Wait { height, step: report::Step::Vote, is_request: true }) = message
-                && height > max_height
-            {
-                *copy_counts.entry((envelope.recipient, envelope.sender, height)).or_insert(0) -= 1;
-            }
         }
     }
     let new_stall_count = simulation.get_counter("stalled_connections") - stall_count;
+    assert!(new_stall_count > 6, "only {new_stall_count} connections stall in seed {seed}");
     // A vote travels again with the first timeout.
-    assert!(copy_counts.values().all(|count| *count <= 2), "seed {seed}: {copy_counts:?}");
-    assert!(measure_drain_time(&mut simulation).is_some(), "seed {seed}");
-    (!copy_counts.is_empty()).then_some(new_stall_count)
+    assert!(copy_counts.values().all(|count| *count <= 2), "overload: seed {seed} sends {copy_counts:?}");
+    assert!(measure_drain_time(&mut simulation).is_some(), "overload: seed {seed} does not drain");
+    !copy_counts.is_empty()
 }
 
 #[test]

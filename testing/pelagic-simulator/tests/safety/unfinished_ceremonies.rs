@@ -55,12 +55,23 @@ fn measure_longest_stall(simulation: &mut Simulation, epoch: u64) -> Duration {
 /// R7 gives the refresh of log 12 about 20 phase windows, which is 4 s. The member gets no answer to its repair.
 #[test]
 fn refresh_that_cannot_end_defers_a_carry_over_only_for_a_limited_time_and_an_unready_member() {
-    let stalls = [start_short_epochs(), lose_disk_in_short_epochs()].map(|mut simulation| {
-        simulation
-            .set_message_filter(|envelope| !is_activate_candidate(envelope) && !is_repair_message(envelope));
-        measure_longest_stall(&mut simulation, 14).as_millis()
-    });
+    let stalls = [start_short_epochs(), lose_disk_in_short_epochs()].map(measure_stall_without_a_refresh);
     assert!(stalls[0] < 2000 && (2000..5000).contains(&stalls[1]), "the stalls are {stalls:?} ms");
+}
+
+/// Expected to fail: "Epochs shorter than a ceremony" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "P6: finality paused")]
+fn refresh_that_cannot_end_defers_no_carry_over() {
+    let stall = measure_stall_without_a_refresh(lose_disk_in_short_epochs());
+    assert!(stall < 2000, "P6: finality paused for {stall} ms");
+}
+
+/// Returns the longest stall in ms, while no refresh and no repair can end.
+fn measure_stall_without_a_refresh(mut simulation: Simulation) -> u128 {
+    simulation
+        .set_message_filter(|envelope| !is_activate_candidate(envelope) && !is_repair_message(envelope));
+    measure_longest_stall(&mut simulation, 14).as_millis()
 }
 
 #[test]
