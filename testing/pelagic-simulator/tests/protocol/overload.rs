@@ -229,8 +229,7 @@ fn backlog_drains_after_a_restart_of_an_exact_quorum_on_lossy_links() {
     assert_restart_drains_on_one_site(7, 7, 0.02, Step::CrashVictims);
 }
 
-/// Expected to fail in some seeds: such processors raise the round trip above `max_round_trip / 10`, so after the restart
-/// each member collects for a region of its own.
+/// Expected to fail in some seeds: "The slowest links" in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "P6: ")]
 fn handoffs_after_a_restart_on_processors_at_75_percent_keep_finality_within_its_limit() {
