@@ -16,7 +16,8 @@ A duplicate has no checksum. It counts if it has the intact digest of its height
 
 With two copies, withholding is the answer to a double fault only. So the rule that gave up an unsealed original is deleted, and a substitute in the running epoch is withheld too.
 
-**Cost.** One more read and one unsynced write per insertion. 382 bytes for each height of two epochs: 33 MB at the default length. A file system that cannot free blocks keeps all duplicates, with a warning.
+**Cost.** One more read and one unsynced write per insertion. In three alternating runs of 300,000 heights in the test profile, a single insertion took 17.1 to 17.8 µs instead of 11.5 to 13.2,
+and a height in a batch of 1,024 took 3.0 to 3.3 µs instead of 2.9. 382 bytes for each height of two epochs: 33 MB at the default length. A file system that cannot free blocks keeps all duplicates, with a warning.
 A height whose two copies are lost can be a 503 on that server for good.
 
 **No fix exists** for the loss of the digest too, as on a new disk: two servers that have served different variants are then in the same state. Only a single valid certificate per height would help, and the bitmap is part of the fixed format.
