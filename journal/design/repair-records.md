@@ -30,6 +30,8 @@ If that leaves no quorum, it requires more claimants per name, and omits the oth
 
 ## Cost
 
-- One more round trip, and at each helper one synced file per receiver and sharing: 266 for 133 receivers after the seal. Sixteen are queued at a time. That was not measured.
+- One more round trip, and at each helper one synced file per receiver and sharing: 266 for 133 receivers after the seal. Sixteen are queued at a time.
+  Of 31 processes on four busy cores and tmpfs, ten wiped ones had both shares after 1.13, 0.92 and 1.69 s, against 0.65, 0.94 and 0.82 s before; only the former build was a release build. Real disks and 400 members were not measured.
+- The write waits behind those of secrets, so a helper whose vault fails may time out.
 - A member that has asked for a repair cannot help with that sharing any more, even if the repair never ended.
 - `lost_queries_and_answers_are_repeated` failed at first: with a third of the messages lost, two rounds did not fit into 60 s of doubling timeouts. Queries are now repeated at the initial interval, and only the choice of other helpers waits longer.

@@ -27,8 +27,8 @@ pub(crate) enum CeremonyResult {
     /// Each owner with its registration for this position, if that is valid.
     RegistrationsVerified(LogPosition, Vec<(PeerId, Option<VerifiedRegistration>)>),
     Prepared(Arc<CeremonyParameters>),
-    /// The parameters of the newest sharing's ceremony, if its archive is missing.
-    ArchiveChecked(Option<Arc<CeremonyParameters>>),
+    /// The parameters of the newest sharing's ceremony and its stored complaints, if its archive is missing.
+    ArchiveChecked(Option<(Arc<CeremonyParameters>, Vec<Complaint>)>),
     Session(CeremonyId, SessionResult),
     /// `secrets` is empty if the share cannot be derived.
     ShareRecovered {

@@ -271,9 +271,9 @@ impl Ceremonies {
             CeremonyResult::Prepared(parameters) => {
                 self.participation.handle_prepared(context, signer, parameters)
             }
-            CeremonyResult::ArchiveChecked(parameters) => {
-                if let Some(parameters) = parameters {
-                    self.participation.handle_missing_archive(context, signer, parameters);
+            CeremonyResult::ArchiveChecked(missing) => {
+                if let Some((parameters, complaints)) = missing {
+                    self.participation.handle_missing_archive(context, signer, parameters, complaints);
                 }
             }
             CeremonyResult::Session(ceremony, result) => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::MAX_COMMITTEE_SIZE;
+use pelagic_dkg::Complaint;
 use pelagic_safety::Signer;
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::{COMPLETION_PREFIX, CeremonyParameters};
@@ -15,6 +16,7 @@ use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::object::{ObjectId, ObjectKind};
 use pelagic_types::sharing::Sharing;
 
+use super::complaints::read_complaints;
 use super::jobs::CeremonyResult;
 use super::session::Session;
 use super::transcript::has_archive;
@@ -23,6 +25,7 @@ use crate::ceremony::reconfiguration::{ControlLog, RunningCeremony};
 use crate::context::Context;
 use crate::job::JobQueue;
 use crate::sync::{Downloader, Objects};
+use crate::timer::Timer;
 
 #[derive(Default)]
 enum Stage {
@@ -38,6 +41,9 @@ enum Stage {
         needs_archive: bool,
         /// Whether an earlier process took part, so that this session only downloads the archive.
         is_resumed: bool,
+        /// The complaints that such a process has verified. No peer need hold their dealings, so the archive awaits those for
+        /// only half of `ceremony_linger`.
+        stored_complaints: Vec<Complaint>,
     },
 }
 
@@ -159,6 +165,7 @@ impl Participation {
         context: &Context,
         signer: &Signer,
         parameters: Arc<CeremonyParameters>,
+        stored_complaints: Vec<Complaint>,
     ) {
         if let Stage::Idle = self.stage {
             self.stage = Stage::Lingering {
@@ -166,6 +173,7 @@ impl Participation {
                 until: context.now + context.config.ceremony_linger,
                 needs_archive: true,
                 is_resumed: true,
+                stored_complaints,
             };
         }
     }
@@ -185,6 +193,7 @@ impl Participation {
                 session,
                 until: context.now + context.config.ceremony_linger,
                 is_resumed: false,
+                stored_complaints: Vec::new(),
             },
             (Stage::Lingering { until, .. }, None) if context.now >= until => Stage::Idle,
             (Stage::Preparing(_), None) => Stage::Idle,
@@ -219,13 +228,21 @@ impl Participation {
         objects: &Objects,
         downloader: &mut Downloader,
     ) {
-        if let Stage::Lingering { session, needs_archive: needs_archive @ true, .. } = &mut self.stage
+        if let Stage::Lingering {
+            session, needs_archive: needs_archive @ true, until, stored_complaints, ..
+        } = &mut self.stage
             && let Some(sharing) =
                 objects.find_object::<Sharing>(log.get_current_epoch().get_newest_sharing())
             && sharing.ceremony == session.get_id()
             && let Some(transcript) = sharing.get_transcript()
         {
-            *needs_archive = !session.archive_dealings(context, downloader, &transcript.dealings);
+            if !stored_complaints.is_empty()
+                && context.poll_deadline(Timer::Control, *until - context.config.ceremony_linger / 2)
+            {
+                stored_complaints.clear();
+            }
+            *needs_archive =
+                !session.archive_dealings(context, downloader, &transcript.dealings, stored_complaints);
         }
         if let Some(session) = self.get_session() {
             session.finish_pass(context, downloader);
@@ -271,9 +288,11 @@ fn check_archive(context: &mut Context, log: &ControlLog, objects: &mut Objects)
     let has_taken_part = dealers.find_member(&context.own_keys).or(epoch.own_index).is_some();
     context.spawn_job(JobQueue::Arithmetic, move |store| {
         let is_missing = has_taken_part && !has_archive(store, open.header.ceremony)?;
+        let complaints = read_complaints(store, open.header.ceremony)?;
         let build_parameters =
             || CeremonyParameters::new(genesis_hash, open, dealers, receivers, source).ok();
-        Ok(CeremonyResult::ArchiveChecked(is_missing.then(build_parameters).flatten().map(Arc::new)))
+        let parameters = is_missing.then(build_parameters).flatten().map(Arc::new);
+        Ok(CeremonyResult::ArchiveChecked(parameters.zip(Some(complaints))))
     });
     Some(())
 }

@@ -377,14 +377,17 @@ impl Session {
         self.board.finish_pass(context, downloader);
     }
 
-    /// Starts the job that archives the dealings `names` and the accused ones. Returns whether it has them all.
+    /// Starts the job that archives the dealings `names` and the accused ones, among them those of `stored_complaints`. Returns
+    /// whether it has them all.
     pub fn archive_dealings(
         &mut self,
         context: &mut Context,
         downloader: &mut Downloader,
         names: &[CompleteDealing],
+        stored_complaints: &[Complaint],
     ) -> bool {
-        let (ceremony, complaints) = (self.get_id(), self.list_valid_complaints());
+        let (ceremony, complaints) =
+            (self.get_id(), [&self.list_valid_complaints(), stored_complaints].concat());
         if names.iter().all(|named| named.completion_hash == Hash::ZERO) {
             let dealers = &self.parameters.dealers;
             let archives = list_archives(context, dealers).into_iter().map(|index| dealers.get_peer(index));
