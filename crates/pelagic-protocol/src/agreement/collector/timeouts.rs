@@ -197,7 +197,10 @@ impl Collector {
     ) {
         if self.sources.clear_suspicion(context, step, position, sender) {
             self.budget.record_false_alarm(context);
-            self.collections.entry(position).and_modify(|collection| collection.is_wide = false);
+            // After the attempts that precede the reserves, the budget may not suffice to replace the next step's source.
+            self.collections
+                .entry(position)
+                .and_modify(|collection| collection.is_wide &= collection.targets.has_reserves());
         }
     }
 

@@ -1,0 +1,42 @@
+# A false alarm after a stall left the next step without a collector
+
+**Found by** a run of 400 members on 24 hosts: a third was paused, a third was down for 60 s, and the first height after its restart took 14.7 s.
+
+**Trace,** from the logs of 120 validators, in seconds after the restart.
+
+| until | what happened |
+| --- | --- |
+| 5 | Handshakes and recoveries, on full processors. |
+| 7 | Views 1 and 2, and the vote quorum. |
+| 14 | The Sign step, on half-idle hosts. Each of 11 backups and reserves lacked the partial signatures of the same 75 members. All 75 were among the 134 that had kept running. |
+
+So those 75 had a height that was no longer wide, or no vote quorum. A retry would have fetched the latter within 2 s. The logs do not show the width; the simulator does.
+
+**Cause.** Each attempt of the stall suspects the source of the votes. If that returns and delivers the vote quorum, it was a false alarm, which ended the width even of a height with reserves.
+The partial signatures then went to the standing collectors, which were down. The stall had used up the budget (C13), and an attempt of 400 members costs about 150 messages, which time repays in 9 s.
+[The earlier fix](empty-budget-after-a-stall.md) had kept this exception.
+
+**Fix.** A false alarm leaves a height with reserves wide. With 22 members whose leader alone returns, 5 of 30 seeds took 5.1 to 9.2 s; now the slowest takes 1.4 s. The run of 400 was not repeated.
+
+**Cost.** The two later steps of such a height go to `f + 1` further members, as they already did without a false alarm.
+
+**Wrong guesses.** The scenario as it was, with 22 to 100 members and restarts spread over up to 4 s, took at most 3.5 s in 49 seeds. It needs a source that returns beside collectors that do not.
+Seven members' warning `0 of 400 members are reachable` was unrelated: they were no members of that epoch.
+
+**Test.** `heights_after_a_stall_are_timely_if_the_leader_is_the_only_collector_that_returns`.
+
+## Collectors that fail in or just after a stall (open)
+
+In three regions, 3 of 24 seeds exceed 2 s if they fail during the stall, and 9 of 24 just after it. The slowest of each has another cause.
+
+- **During it, 3.4 s.** The resumed member sends its partial signature to dead collectors. The vote quorums of the higher heights meanwhile take over `2 R` each, since their votes need a repair. That counts as a queue, and
+  postpones the timers of the lowest height by the full `10 R` (C7). Counting only outcomes of the awaited step was not tried: it changes every overload.
+- **After it, 5.1 s.** Three survivors have ten more final heights than the rest, and send no more receipts. The others get one final certificate per timeout of `2 R`, and ask random peers for the history, most of which refuse.
+
+| option for the latter, with the fix above | seeds over 2 s, of 24 | slowest, s |
+| --- | --- | --- |
+| none | 8 | 6.0 |
+| the answer to a retry adds the highest final certificate | 7 | 4.0 |
+| and its sender is asked first for up to `pipeline_depth` heights | 7 | 4.3 |
+
+Neither is in the product: the count is within chance.
