@@ -3,6 +3,7 @@
 mod aggregation;
 mod backlogs;
 mod busy_handoffs;
+mod busy_regions;
 mod carry_overs;
 mod ceremonies;
 mod deadlocks;

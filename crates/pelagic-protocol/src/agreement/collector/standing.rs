@@ -43,9 +43,12 @@ pub(super) fn find_round_trip(context: &Context, peer: &PeerId) -> Option<Durati
     if *peer == context.own_peer { Some(Duration::ZERO) } else { context.find_base_round_trip(peer) }
 }
 
-/// Returns whether `peer` is known to be in another region.
+/// Returns whether `peer` is known to be in another region. Busy hosts lengthen even the shortest round trip, and a
+/// collector for each of them would add to their load. So the queueing delay raises the limit, to at most twice its value.
 pub(super) fn is_distant(context: &Context, peer: &PeerId) -> bool {
-    find_round_trip(context, peer).is_some_and(|round_trip| round_trip > context.config.max_round_trip / 10)
+    let limit = context.config.max_round_trip / 10;
+    let excess = find_round_trip(context, peer).unwrap_or_default().saturating_sub(limit);
+    excess > limit || !excess.is_zero() && excess > context.get_queueing_delay()
 }
 
 /// Returns whether `peer` is known to be in this region.
@@ -316,6 +319,21 @@ impl StandingCollectors {
 mod tests {
     use super::*;
     use crate::test_support::Fixture;
+
+    #[test]
+    fn queue_at_most_doubles_the_round_trip_of_a_region() {
+        for (base_ms, queueing_ms, expected) in
+            [(25, 0, false), (30, 4, true), (30, 5, false), (51, 900, true)]
+        {
+            let fixture = Fixture::new(4);
+            let (mut context, peer) = (fixture.create_context(0), fixture.get_peer(1));
+            for round_trip_ms in [base_ms, base_ms + queueing_ms] {
+                context.now += Duration::from_secs(1);
+                context.record_round_trips(&[(peer, Duration::from_millis(round_trip_ms))]);
+            }
+            assert_eq!(is_distant(&context, &peer), expected, "{base_ms} + {queueing_ms} ms");
+        }
+    }
 
     #[test]
     fn collector_resigns_if_it_takes_turns_with_a_nearby_one() {
