@@ -34,6 +34,8 @@ pub struct Startup {
     pub anchor: Option<TrustAnchor>,
     /// The durable journal records, in order.
     pub journal_records: Vec<Vec<u8>>,
+    /// Whether no process has run with `keys` before, so that an empty journal has lost no vote (S17).
+    pub is_first_start: bool,
     /// The heights that the history holds, ascending. Their records may be corrupt.
     pub history_ranges: Vec<RangeInclusive<u64>>,
     /// Whether to keep every dealing of recent ceremonies. Some members do so regardless.

@@ -84,6 +84,7 @@ impl Fixture {
             keys: self.keys[0].clone(),
             anchor: self.create_ledger().get_anchor().map(|anchor| (**anchor).clone()),
             journal_records: Vec::new(),
+            is_first_start: false,
             history_ranges: Vec::new(),
             retain_transcripts: false,
             config: Default::default(),

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use pelagic_types::genesis::Schedule;
 use pelagic_types::identifiers::{Height, Position};
 use pelagic_types::record::Record;
 
@@ -46,8 +47,20 @@ impl Reservations {
     }
 
     /// Releases the positions of a lost journal in which `phase` excludes a vote of an earlier process.
-    pub fn observe_settlement(&mut self, phase: SettlementPhase) {
-        self.is_head_lost &= phase == SettlementPhase::OpenLog;
+    pub fn observe_settlement(
+        &mut self,
+        wal: &mut WriteAheadLog,
+        phase: SettlementPhase,
+        schedule: &Schedule,
+    ) {
+        let Some(head) = phase.get_head() else { return };
+        self.is_head_lost = false;
+        // Nobody votes in an epoch before the seal of the preceding log. The next start would keep a recorded height.
+        let is_unsealed = |height: &Height| schedule.compute_log(Position::Height(*height)) > head.log;
+        if self.lost.last().is_some_and(is_unsealed) {
+            self.lost.retain(|height| !is_unsealed(height));
+            wal.append_record(&self.build_record());
+        }
         if matches!(phase, SettlementPhase::Settled { .. }) {
             self.lost.clear();
         }

@@ -119,6 +119,8 @@ pub struct Signer {
     max_withheld_messages: usize,
     mode: Mode,
     has_intact_journal: bool,
+    /// Whether no process has run with this identity before.
+    is_first_start: bool,
     instances: BTreeMap<InstanceId, SigningState>,
     /// It never decreases, and excludes every instance that has left `instances` (S11).
     checkpoint: Checkpoint,
@@ -159,6 +161,7 @@ impl Signer {
             max_withheld_messages: config.limits.max_withheld_messages,
             mode: Mode::Recovering { unrecovered_log: ControlLogId::GENESIS },
             has_intact_journal: !records.is_empty(),
+            is_first_start: false,
             instances: BTreeMap::new(),
             checkpoint: Checkpoint::default(),
             acknowledged: BTreeMap::new(),
@@ -191,6 +194,12 @@ impl Signer {
             }
         }
         Ok(signer)
+    }
+
+    /// Records that no earlier process can have voted, so that the empty journal causes no abstention (S17). The recovery
+    /// does not rely on that.
+    pub fn record_first_start(&mut self) {
+        self.is_first_start = true;
     }
 
     pub fn get_keys(&self) -> &KeyStore {
@@ -240,7 +249,7 @@ impl Signer {
         if self.feed != FeedState::Closed {
             self.feed = facts.feed;
         }
-        self.reservations.observe_settlement(facts.phase);
+        self.reservations.observe_settlement(&mut self.wal, facts.phase, &self.genesis.schedule);
         reasons
     }
 
@@ -379,7 +388,8 @@ impl Signer {
             }
         }
         // Nobody votes on a block while the genesis log is open, and a lost disk has no key for that log (S13).
-        if !self.has_intact_journal && epochs.get_head().log != ControlLogId::GENESIS {
+        if !self.has_intact_journal && !self.is_first_start && epochs.get_head().log != ControlLogId::GENESIS
+        {
             let last_height =
                 locked_height.max(ledger.get_highest_certified_height()) + ledger.get_limits().window_size;
             self.reservations.abandon_lost(&mut self.wal, ledger.get_final_height() + 1..=last_height);

@@ -87,6 +87,7 @@ fn start_validator(index: u16) -> (Validator, MemoryStore) {
         keys: keys.clone(),
         anchor: None,
         journal_records: Vec::new(),
+        is_first_start: false,
         history_ranges: Vec::new(),
         retain_transcripts: false,
         // A ban would hide all forged messages but the first.

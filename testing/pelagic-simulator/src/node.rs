@@ -190,6 +190,7 @@ impl Node {
             keys: self.keys.clone(),
             anchor: self.anchor.clone(),
             journal_records: contents.journal.clone(),
+            is_first_start: self.id.incarnation == 0,
             history_ranges: contents.list_history_ranges(),
             retain_transcripts: false,
             config: config.clone(),

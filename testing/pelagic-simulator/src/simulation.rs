@@ -214,6 +214,13 @@ impl Simulation {
         )
     }
 
+    /// Like [`Self::add_joiner`], but only [`Self::start_node`] starts the node.
+    pub fn add_stopped_joiner(&mut self) -> usize {
+        let index = self.nodes.add_node(Some(self.genesis.hash), &mut self.scheduler.entropy);
+        self.nodes[index].anchor = self.checker.get_log().get_anchor().cloned();
+        index
+    }
+
     /// Starts node `index` from its disk, unless it is running.
     pub fn start_node(&mut self, index: usize) {
         let node = &self.nodes[index];

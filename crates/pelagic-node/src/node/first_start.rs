@@ -7,17 +7,18 @@ use pelagic_storage::first_start::FirstStart;
 use super::local_state::LocalState;
 use crate::{NodeConfig, NodeError};
 
-/// Moves the secrets of `first-start.json` into the data directory.
+/// Moves the secrets of `first-start.json` into the data directory. Returns whether no process has run with these keys:
+/// an earlier one would have erased the file, unless that is read-only.
 pub(super) fn import_first_start(
     config: &NodeConfig,
     local: &LocalState,
     has_anchor: bool,
-) -> Result<(), NodeError> {
-    let Some(first_start) = FirstStart::read_from(&config.identity_file)? else { return Ok(()) };
+) -> Result<bool, NodeError> {
+    let Some(first_start) = FirstStart::read_from(&config.identity_file)? else { return Ok(false) };
     if first_start.is_foreign(local.owner.transport_key) {
         let path = FirstStart::locate_file(&config.identity_file);
         tracing::warn!(path = %path.display(), "ignoring a file of other keys than identity_file; erase it if they are unused");
-        return Ok(());
+        return Ok(false);
     }
     let launch_key = first_start.launch_key.as_ref().filter(|key| {
         is_listed_launch_key(
@@ -28,9 +29,11 @@ pub(super) fn import_first_start(
     });
     // This start fails, and the next one may have the genesis file that lists the launch key.
     if launch_key.is_none() && !has_anchor {
-        return Ok(());
+        return Ok(false);
     }
-    local.directory.import_file(&FirstStart::locate_file(&config.identity_file), |_| {
+    let mut is_first_start = false;
+    local.directory.import_file(&FirstStart::locate_file(&config.identity_file), |is_erasable| {
+        is_first_start = is_erasable && first_start.has_new_keys;
         // The list of erased secrets keeps a read-only file from giving its floor to a later data directory.
         let has_floor = first_start.has_new_keys || launch_key.is_some();
         let floor = has_floor.then_some((SecretName::Floor(Default::default()), &first_start.floor));
@@ -40,7 +43,8 @@ pub(super) fn import_first_start(
                 local.directory.write_secret(&name.to_string(), &*secret.to_bytes())
             })
             .map_err(NodeError::Storage)
-    })
+    })?;
+    Ok(is_first_start)
 }
 
 /// Checks that a node which has no anchor, and has this `status` at its start, may take the group key from its peers.

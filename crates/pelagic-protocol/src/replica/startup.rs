@@ -112,7 +112,7 @@ pub(crate) fn restore_replica(
     startup: Startup,
     store: &dyn SecretStore,
 ) -> Result<(Replica, bool), StartError> {
-    let Startup { genesis, keys, anchor, journal_records, history_ranges, .. } = startup;
+    let Startup { genesis, keys, anchor, journal_records, is_first_start, history_ranges, .. } = startup;
     if let Some(blob_name) = store.list_blobs(CONFLICT_PREFIX)?.pop() {
         return Err(StartError::Conflict { blob_name });
     }
@@ -132,6 +132,9 @@ pub(crate) fn restore_replica(
         oldest_log = schedule.compute_log(Position::Height(ledger.get_final_height()));
     }
     let mut signer = Signer::new(genesis.clone(), keys, store, &records, journal_size, &context.config)?;
+    if is_first_start {
+        signer.record_first_start();
+    }
     let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
     ledger.restore_peak_height(stored_height);
     let certified_height = stored_height.max(signer.get_checkpoint().height);

@@ -86,6 +86,7 @@ mod tests {
             keys: fixture.keys[0].clone(),
             anchor: None,
             journal_records: Vec::new(),
+            is_first_start: false,
             history_ranges: Vec::new(),
             retain_transcripts: false,
             config: Default::default(),

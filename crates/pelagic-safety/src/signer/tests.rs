@@ -374,10 +374,9 @@ fn signs_only_in_the_epochs_whose_committees_have_answered() {
         let vote = votes[usize::from(unanswered_log.is_some())];
         if unanswered_log.is_none() {
             assert!(!harness.signer.cast_vote(vote.instance, vote.value), "S17: the journal was lost");
-            harness
-                .signer
-                .reservations
-                .observe_settlement(SettlementPhase::Settled { head: Default::default() });
+            let Signer { reservations, wal, genesis, .. } = &mut harness.signer;
+            let phase = SettlementPhase::Settled { head: Default::default() };
+            reservations.observe_settlement(wal, phase, &genesis.schedule);
         }
         assert_eq!(harness.signer.cast_vote(vote.instance, vote.value), unanswered_log.is_none());
         assert_eq!(harness.signer.has_intact_journal(), unanswered_log.is_none());

@@ -8,6 +8,7 @@ mod corrections;
 mod corruption;
 mod decisions;
 mod evictions;
+mod first_starts;
 mod floods;
 mod floors;
 mod genesis_seal;
