@@ -5,6 +5,9 @@ use std::time::Duration;
 use pelagic_simulator::overload::{measure_backlog, start_chain};
 use pelagic_simulator::{Geography, LATENCY_LIMIT, Parameters, Simulation};
 
+/// More than a sixteenth of any route, so that no path is steady (B1).
+const ROUTE_JITTER: Duration = Duration::from_millis(30);
+
 fn start_exact_quorum(parameters: Parameters) -> Simulation {
     let committee_size = parameters.committee_size;
     let mut simulation = start_chain(Parameters { max_backlog: 4000, corrupts_shadows: false, ..parameters });
@@ -123,13 +126,14 @@ fn saturation_ends_on_lossy_links_after_its_queue_has_drained() {
 }
 
 /// The quorum consists of 14 European members and 3 distant ones. The chain starts with the round trips of `first_geography`.
-fn assert_drains_beside_distant_members(seed: u64, first_geography: Geography) {
+fn assert_drains_beside_distant_members(seed: u64, first_geography: Geography, max_jitter: Duration) {
     let mut simulation = start_chain(Parameters {
         geography: first_geography,
         ..Parameters::new_with_round_interval(seed, 25, 50)
     });
     (0..3).chain(17..22).for_each(|index| simulation.crash_node(index));
-    simulation.parameters.get_hardware().loss_probability = 0.02;
+    let hardware = simulation.parameters.get_hardware();
+    (hardware.loss_probability, hardware.max_jitter) = (0.02, max_jitter);
     simulation.advance_time(Duration::from_secs(3));
     simulation.parameters.geography = Geography::EightSites;
     assert_burst_drains(&mut simulation, 160, Duration::from_secs(10));
@@ -137,10 +141,28 @@ fn assert_drains_beside_distant_members(seed: u64, first_geography: Geography) {
 
 #[test]
 fn burst_drains_beside_distant_members() {
-    assert_drains_beside_distant_members(0, Geography::EightSites);
+    assert_drains_beside_distant_members(0, Geography::EightSites, Duration::ZERO);
 }
 
 #[test]
 fn burst_drains_after_the_route_to_a_few_members_has_changed() {
-    (0..16).for_each(|seed| assert_drains_beside_distant_members(seed, Geography::OneSite));
+    std::thread::scope(|scope| {
+        for seed in 0..16 {
+            scope.spawn(move || {
+                assert_drains_beside_distant_members(seed, Geography::OneSite, Duration::ZERO)
+            });
+        }
+    });
+}
+
+#[test]
+fn burst_drains_under_jitter_beside_distant_members() {
+    assert_drains_beside_distant_members(0, Geography::EightSites, ROUTE_JITTER);
+}
+
+/// Expected to fail: "A longer route to a few members" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "P6: ")]
+fn burst_drains_under_jitter_after_the_route_to_a_few_members_has_changed() {
+    (0..16).for_each(|seed| assert_drains_beside_distant_members(seed, Geography::OneSite, ROUTE_JITTER));
 }
