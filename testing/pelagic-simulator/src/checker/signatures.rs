@@ -7,7 +7,7 @@ use pelagic_protocol::rules::LAST_EARLY_VIEW;
 use pelagic_protocol::types::entry::Entry;
 use pelagic_protocol::types::identifiers::{CeremonyId, Height, InstanceId, View};
 use pelagic_protocol::types::message::{
-    AgreementMessage, CeremonyMessage, Contribution, Message, Outcome, Subject,
+    AgreementMessage, CeremonyMessage, Contribution, Message, Outcome, Request, Subject,
 };
 use pelagic_protocol::types::object::{ObjectId, ObjectKind, Origin};
 use pelagic_protocol::types::record::Record;
@@ -38,6 +38,8 @@ pub(super) struct Signatures {
     sent_acknowledgements: BTreeMap<(usize, CeremonyId, usize), Bytes<96>>,
     /// The aggregate signature of each quorum that any node has sent.
     sent_quorums: BTreeSet<Bytes<48>>,
+    /// The recipient and the signature of each decision in a response. That node only passes it on too.
+    served_decisions: BTreeSet<(usize, Bytes<48>)>,
     /// The nodes whose current process has finished recovery.
     recovered: BTreeSet<usize>,
     /// The nodes that have had a share while they sent any message.
@@ -160,6 +162,12 @@ impl Signatures {
         // A later sender only passes a quorum on, perhaps after losing its disk.
         let mut new_quorums = list_quorums(message);
         new_quorums.retain(|quorum| self.sent_quorums.insert(quorum.signature));
+        new_quorums.retain(|quorum| !self.served_decisions.contains(&(index, quorum.signature)));
+        if let Message::Response { request: Request::Decision(_), payload } = message
+            && let Ok(quorum) = borsh::from_slice::<QuorumCertificate>(payload)
+        {
+            self.served_decisions.extend(recipients.iter().map(|recipient| (*recipient, quorum.signature)));
+        }
         let sender = Sender { index, node: &cluster.nodes[index], cluster, log, ledger, signatures: self };
         let is_durable = match message {
             Message::Agreement(message) => sender.is_agreement_durable(message),
