@@ -79,3 +79,32 @@ Another model read the bound (7228d792), the timeout (bebf98b8) and the rate lim
 | The switching rule (cfaae6f9) | Sound by reading: `f + 1` upgraded members include a correct one, and already sufficed before the height was final. |
 
 Not tried: a live upgrade, wrapping keys, and over 7 members.
+
+## Third review
+
+A third model read [the records](../design/repair-records.md) (ead70f5d), and tested them on processes.
+
+**Verdict.** The change should stay. Its argument holds by reading. No run put over `f` members' shares of one sharing on temporary disks, lost a key, or left a node that did not start.
+
+| find | shown by | state at this review |
+| --- | --- | --- |
+| A member that is repaired after the seal, and returns to its original disk, asks for no refresh. Its record and its temporary disk's share thus stay live for the next epoch. Of four members, one that loses its disk after the next seal then gets no share of that sharing | processes; not without the return, nor with the former build | open. It is within K13's bound, and needs `f` returns |
+| `migrate` refuses a stopped node's corrupt record, although only its name counts, and names no remedy | processes, twice; not with an intact one | open. It changes nothing, and a start rewrites the record |
+| A refused request is recorded by each helper that knows no conflict, so it can use up one of the `f` repairs | processes, twice with seven members; a third attempt did not show it | a cost of the design, which K13 omits. It needs over `f` requesters |
+
+| on processes | result |
+| --- | --- |
+| Temporary disks and returns with 4 to 13 members, once with wrapping keys. Helpers lose power at a random sync, and all do after each step; the power losses drop unsynced writes | The bound holds, and the first `f` requesters of a sharing are repaired. The records are erased with their sharing. |
+| Wrapping keys, `audit`, `migrate` of two helpers, a deleted record, `ENOSPC` at a helper after its record, and `decommission` of a helper that has left | The records move, return and end as documented, and a second member is still refused. |
+| A live upgrade from 0.4.0, before and after the seal | Two of seven are repaired, and a third is not. 0.4.0 refuses the directory, and leaves its secrets. |
+| 10 of 31 disks are lost, and each sync of a helper takes 100 ms | The shares return after 7.2 s, and after 1.3 s with the former build; one run each. With 5 lost and 400 ms, after 20 s. A record takes three syncs in sequence, so 266 would take 8 s at 10 ms each. |
+| One of four helpers awaits its vault during the handoff | No repair, as with the former build. |
+
+| test | verdict |
+| --- | --- |
+| The return to the original disk | Stricter: it was an expected failure, and has the same steps. |
+| The helper's conditions, in `signer/repairs.rs` | As strict: the repaired member has the record, so only the missing key refuses it. |
+| The checks of erased secrets | The simulator's is stricter. The testbed's skips only the records, which are not confidential. |
+| `helpers_that_forge_or_withhold_their_summands_are_replaced`, unchanged | **Weaker:** its silent helpers now withhold their confirmation, so none withholds only a summand. With a filter that passes the confirmations, it also passes. |
+
+Not tried: over 31 members, dishonest processes, and a disk that fills during the write of a record.
