@@ -47,6 +47,8 @@ pub struct Node {
     pub anchor: Option<TrustAnchor>,
     /// By how much its chain node trails the chain, or `None` while that submits nothing.
     pub block_delay: Option<Duration>,
+    /// The setting of its next start.
+    pub retain_transcripts: bool,
     /// Its answers to `Input::Challenge`.
     pub freshness_proofs: Vec<(Challenge, Bytes<48>)>,
     /// Every identity that it has signed, oldest first.
@@ -84,6 +86,7 @@ impl Node {
             invalid_message_count: 0,
             anchor: None,
             block_delay: Some(Duration::ZERO),
+            retain_transcripts: false,
             freshness_proofs: Vec::new(),
             is_decommissioned: false,
             disk,
@@ -192,7 +195,7 @@ impl Node {
             journal_records: contents.journal.clone(),
             is_first_start: self.id.incarnation == 0,
             history_ranges: contents.list_history_ranges(),
-            retain_transcripts: false,
+            retain_transcripts: self.retain_transcripts,
             config: config.clone(),
             seed,
         }

@@ -37,5 +37,6 @@ mod secrets;
 mod share_repairs;
 mod support;
 mod tallies;
+mod transcripts;
 mod unfinished_ceremonies;
 mod unserved_bundles;
