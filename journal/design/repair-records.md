@@ -34,4 +34,5 @@ If that leaves no quorum, it requires more claimants per name, and omits the oth
   Of 31 processes on four busy cores and tmpfs, ten wiped ones had both shares after 1.13, 0.92 and 1.69 s, against 0.65, 0.94 and 0.82 s before; only the former build was a release build. Real disks and 400 members were not measured.
 - The write waits behind those of secrets, so a helper whose vault fails may time out.
 - A member that has asked for a repair cannot help with that sharing any more, even if the repair never ended.
+- A tester found that a member which returns asks for no refresh, so its record lasts for the next epoch too. With four members, a loss after that epoch's seal then waits for the boundary; the former build repaired it, beyond the bound. A helper could tell each recorded receiver so, which would then ask; that was not attempted, for lack of time to test it. `refresh_supersedes_the_repaired_share_of_the_next_epoch_even_after_a_return` is expected to fail.
 - `lost_queries_and_answers_are_repeated` failed at first: with a third of the messages lost, two rounds did not fit into 60 s of doubling timeouts. Queries are now repeated at the initial interval, and only the choice of other helpers waits longer.

@@ -29,9 +29,9 @@ use zeroize::Zeroizing;
 pub(crate) use self::overwriting::{
     complete_legacy_erasure, erase_file, erase_temporary_file, recover_temporary_file, replace_secret_file,
 };
-pub(crate) use self::secret_files::WRAPPED_SUFFIX;
+use self::secret_files::SecretFiles;
 pub use self::secret_files::Wrapping;
-use self::secret_files::{SecretFiles, is_repair_record};
+pub(crate) use self::secret_files::{WRAPPED_SUFFIX, is_repair_record};
 use self::wrapping::is_vault_error;
 pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
 use crate::blobs::{BlobDirectory, read_file};

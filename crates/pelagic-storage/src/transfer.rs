@@ -20,7 +20,7 @@ use crate::files::{
     read_json_file, update_origin,
 };
 use crate::format::Format;
-use crate::secrets::replace_secret_file;
+use crate::secrets::{is_repair_record, replace_secret_file};
 use crate::{BlobDirectory, HISTORY_DIRECTORY, Owner, RecordLocation, StorageError};
 
 /// The last entry of a stream, without which a truncated one would look complete.
@@ -214,7 +214,9 @@ pub fn verify_secrets(directory: &Path) -> Result<(), FileError> {
 
 fn read_secrets(directory: &Path) -> Result<BTreeMap<String, Zeroizing<Vec<u8>>>, FileError> {
     let (files, mut secrets) = (BlobDirectory::new(&Disk::REAL, directory.join("secrets")), BTreeMap::new());
-    for name in allow_missing(files.list_blobs(""))?.unwrap_or_default() {
+    let names = allow_missing(files.list_blobs(""))?.unwrap_or_default();
+    // A start restores a corrupt repair record from its name.
+    for name in names.into_iter().filter(|name| !is_repair_record(name)) {
         secrets.extend(files.read_blob(&name)?.map(|content| (name, Zeroizing::new(content))));
     }
     Ok(secrets)

@@ -32,7 +32,7 @@ pub(super) struct SecretFiles {
     pub(super) wrapping: Wrapping,
 }
 
-pub(super) fn is_repair_record(name: &str) -> bool {
+pub(crate) fn is_repair_record(name: &str) -> bool {
     matches!(SecretName::parse_name(name), Some(SecretName::RepairRecord { .. }))
 }
 

@@ -151,6 +151,7 @@ fn repair_record_needs_no_wrapping_key_outlasts_its_corruption_and_is_never_list
     let content = fs::read(host.locate_file(name)).unwrap();
     for select_wrapping in [Wrapping::Enabled, Wrapping::Unwrapping, disable_wrapping] {
         fs::write(host.locate_file(name), b"corrupt").unwrap();
+        crate::transfer::verify_secrets(host.directory.path()).unwrap();
         let secrets = host.start_node(select_wrapping).unwrap().read_secrets().unwrap();
         assert_eq!(Vec::from_iter(secrets.iter().map(|(name, _)| name)), [name]);
         assert_eq!(fs::read(host.locate_file(name)).unwrap(), content);

@@ -83,6 +83,17 @@ fn at_most_f_members_are_repaired_if_the_helpers_are_rolled_back() {
     assert_eq!(list_sharings(&simulation, 1), [], "2 of 4 members were repaired");
 }
 
+/// Expected to fail: the original disk shows no repair, so its member asks for no refresh.
+#[test]
+#[should_panic(expected = "no refresh supersedes the temporary disk's share")]
+fn refresh_supersedes_the_repaired_share_of_the_next_epoch_even_after_a_return() {
+    let mut simulation = start_sealed_chain(4);
+    repair_on_temporary_disk(&mut simulation, 0);
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > Some(EPOCH_LENGTH)));
+    simulation.advance_time(Duration::from_secs(60));
+    assert_eq!(simulation.get_counter("refreshes"), 1, "no refresh supersedes the temporary disk's share");
+}
+
 /// Each receiver's first request names those that have returned, since they follow it.
 #[test]
 fn f_members_are_repaired_although_the_earlier_ones_have_returned() {

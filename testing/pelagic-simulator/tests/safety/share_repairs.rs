@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dishonest::Behavior;
-use pelagic_dkg::{Repair, RepairQuery};
+use pelagic_dkg::{Repair, RepairAnswer, RepairQuery};
 use pelagic_protocol::types::bytes::Hash;
 use pelagic_protocol::types::message::{CeremonyMessage, Message};
 use pelagic_protocol::{CeremonyKind, SecretName};
@@ -258,7 +258,7 @@ fn refresh_supersedes_the_repaired_share_of_the_next_epoch_even_after_a_restart(
 /// The three follow the receiver, so its first request names them, and only a quorum of correct members remains.
 #[test]
 fn helpers_that_forge_or_withhold_their_summands_are_replaced() {
-    for is_silent in [false, true] {
+    for (is_silent, confirms_record) in [(false, true), (true, false), (true, true)] {
         let mut simulation = start_chain(13);
         let members = simulation.list_members(simulation.get_committee(0).unwrap());
         let offenders = members[1..4].to_vec();
@@ -269,7 +269,14 @@ fn helpers_that_forge_or_withhold_their_summands_are_replaced() {
         }
         wait_for_seal(&mut simulation);
         simulation.set_message_filter(move |envelope| {
+            let is_record = || {
+                matches!(
+                    Message::decode(&envelope.payload),
+                    Ok(Message::Ceremony(CeremonyMessage::RepairAnswer { answer: RepairAnswer::Record, .. }))
+                )
+            };
             !(is_silent && offenders.contains(&envelope.sender) && is_repair_message(envelope))
+                || (confirms_record && is_record())
         });
         replace_disks(&mut simulation, &members[..1]);
         assert_ready_in_time(&mut simulation, &members[..1]);
