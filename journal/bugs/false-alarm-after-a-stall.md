@@ -25,6 +25,18 @@ Seven members' warning `0 of 400 members are reachable` was unrelated: they were
 
 **Test.** `heights_after_a_stall_are_timely_if_the_leader_is_the_only_collector_that_returns`.
 
+## The same after a draw
+
+**Found by** seed 8112809, in which a height took 14.2 s: 10 dishonest members of 31 hold most leases, and only one collector is ranked.
+
+**Cause.** They deliver just after each timeout, so false alarms raise the debt above 256, and keep saying that they lack signatures. C13 then lets no attempt add targets to a position that has had a draw, since its backups check
+the notices. But a false alarm had ended the width of that position, so seven correct members sent the backups no receipt until time had repaid their debt.
+
+**Fix.** Without a lag or overload, a false alarm also leaves a position with a draw wide. Doing so in a backlog too failed overload seed 10508. **Cost:** the later steps of such a height go to about 16 further members.
+A lag's outcome still ends the width of a height without reserves; no seed has shown that to be exploited.
+
+**Test.** `seed_with_a_false_alarm_before_false_notices_is_timely`.
+
 ## Collectors that fail in or just after a stall (open)
 
 In three regions, 3 of 24 seeds exceed 2 s if they fail during the stall, and 9 of 24 just after it. The slowest of each has another cause.

@@ -59,6 +59,12 @@ fn seeds_with_a_stalling_collector_are_timely() {
     assert!(run_seeds([564, 1089, 1394, 1904])["timed_publications"] > 0);
 }
 
+/// Dishonest collectors cause a false alarm after a draw, and then say that they lack signatures.
+#[test]
+fn seed_with_a_false_alarm_before_false_notices_is_timely() {
+    assert!(run_seeds([8_112_809])["timed_publications"] > 0);
+}
+
 #[test]
 fn seeds_with_resizing_pass() {
     let outcomes = (0..16).map(|seed| {

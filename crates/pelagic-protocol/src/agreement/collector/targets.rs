@@ -138,10 +138,14 @@ impl Targets {
         (draw > self.draw_count).then(|| self.draw_count = draw).map(|()| draw)
     }
 
+    pub fn has_draw(&self) -> bool {
+        self.draw_count > 0
+    }
+
     /// Returns whether a wide position almost surely has a correct target. Ranks are predictable, so fewer than `f + 1` do
     /// not suffice.
     pub fn has_correct_target(&self, committee: &Committee) -> bool {
-        self.draw_count > 0 || self.ranked_count >= committee.get_weak_quorum()
+        self.has_draw() || self.ranked_count >= committee.get_weak_quorum()
     }
 
     pub fn add_ticket(&mut self, sender: u16, draw: u32, ticket: Ticket) {

@@ -9,7 +9,7 @@ use pelagic_types::report::Step;
 use super::budget::Urgency;
 use super::recipients::{NamedSources, pack_sources};
 use super::{Collection, Collector};
-use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::agreement::overload::{is_backlogged, is_overloaded, poll_scaled_delay};
 use crate::context::Context;
 use crate::io::Event;
 use crate::timer::Timer;
@@ -197,10 +197,11 @@ impl Collector {
     ) {
         if self.sources.clear_suspicion(context, step, position, sender) {
             self.budget.record_false_alarm(context);
-            // After the attempts that precede the reserves, the budget may not suffice to replace the next step's source.
-            self.collections
-                .entry(position)
-                .and_modify(|collection| collection.is_wide &= collection.targets.has_reserves());
+            // The next step's source may fail or lie, and after a draw the budget may not suffice to replace it (C13).
+            // In a backlog, a draw is too common for that.
+            if let Some(Collection { is_wide, targets, .. }) = self.collections.get_mut(&position) {
+                *is_wide &= targets.has_reserves() || targets.has_draw() && !is_backlogged(context);
+            }
         }
     }
 
