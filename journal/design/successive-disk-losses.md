@@ -57,3 +57,16 @@ My guess, untested, is that the search relied on inheritance, which let a lost k
 That combined mutation is deleted, which makes the check weaker: it no longer shows that the random search can reach this fault. Each of the three
 guards still has its own mutation, which directed tests catch, and those assert that no member is ready while an Open can name its lost key.
 To restore it, let the attack roll a member back just after it has registered.
+
+## The search reaches it again
+
+The attack `stalled-ceremonies` does so, at random heights around the first Open. It is an attack of its own, so no other seed has changed.
+
+| attack | second acknowledgement | acknowledged sub-shares | lost registration |
+| --- | --- | --- | --- |
+| random rollbacks while a random class of messages is dropped; a dealer that alternates | 4 of 30 | 0 of 60 | 0 of 60 |
+| a backup before the stall and a rollback in it; epochs of 13 s | | 0 of 40 | 0 of 40 |
+| the same with epochs of 48 s, all three mixed: **the attack** | 8 of 150 | 3 of 150 | 8 of 500 |
+
+The guess about inheritance was not needed. A rolled-back member is ready after 16 heights and at least 6 s, so the ceremony must stall for that long, and no CarryOver may end it first. The epochs of `disk-losses` have at most 32 heights.
+The equivocating dealer repeated to a restarted receiver the dealing that it had acknowledged, or announced its completion, so `AlternatingDealings` repeats the other one.

@@ -31,6 +31,8 @@ pub enum Behavior {
     BadSubShares { percent: u8 },
     /// Gives `f` receivers another valid dealing than the one that it completes.
     EquivocatingDealings,
+    /// Like [`Self::EquivocatingDealings`], and repeats to each receiver the dealing that it has not announced to it.
+    AlternatingDealings,
     /// Deals a secret other than its share; at genesis, one that its public key does not match.
     WrongSecretDealings,
     /// Completes its dealing with valid encryptions whose chunks have up to `magnitude_bits` bits.
@@ -200,7 +202,8 @@ impl Behavior {
         let deal = DishonestDealer::new;
         match self {
             Self::BadSubShares { percent } => box_all![deal(DealingFault::BadSubShares { percent })],
-            Self::EquivocatingDealings => box_all![deal(DealingFault::Equivocation)],
+            Self::EquivocatingDealings => box_all![deal(DealingFault::Equivocation { alternates: false })],
+            Self::AlternatingDealings => box_all![deal(DealingFault::Equivocation { alternates: true })],
             Self::WrongSecretDealings => box_all![deal(DealingFault::WrongSecret)],
             Self::OversizedChunks { magnitude_bits } => {
                 let magnitude = 2_u64.saturating_pow(magnitude_bits.into());

@@ -27,7 +27,10 @@ pub(crate) enum DealingFault {
     BadSubShares {
         percent: u8,
     },
-    Equivocation,
+    /// If it `alternates`, a repeated announcement names the other dealing, which a restarted receiver takes for the first.
+    Equivocation {
+        alternates: bool,
+    },
     WrongSecret,
     OversizedChunks {
         magnitude: u64,
@@ -114,7 +117,7 @@ impl Forgery {
                 let wrong_secret = SecretScalar::generate(rng);
                 content = parameters.ceremony.derive_dealing(dealer, key, &wrong_secret).to_content();
             }
-            (DealingFault::Equivocation, _) => {
+            (DealingFault::Equivocation { .. }, _) => {
                 let (second, _) = parameters.ceremony.create_faulty_content(dealer, &secret, &[], rng);
                 let (_, victims) =
                     context.coalition.split_peers(receivers, parameters.receivers.get_quorum() - 1);
@@ -149,6 +152,18 @@ impl Forgery {
             context.send_message(victims, Contribution { dealing: Some(*hash), ..announcement.clone() });
         }
         context.send_message(recipients, announcement);
+    }
+
+    fn announce_other_dealing(&self, context: &mut Context, recipients: &[PeerId]) {
+        let Some((rival_hash, victims)) = &self.rival else { return };
+        for recipient in recipients {
+            let dealing = Some(if victims.contains(recipient) { self.dealing_hash } else { *rival_hash });
+            let ceremony = self.parameters.get_id();
+            context.send_message(
+                vec![*recipient],
+                Contribution { ceremony, dealing, ..Contribution::default() },
+            );
+        }
     }
 
     fn complete_dealing(&mut self, context: &mut Context, fault: DealingFault) -> Option<()> {
@@ -287,7 +302,9 @@ impl Strategy for DishonestDealer {
             && contribution.dealing.take().is_some()
         {
             (contribution.completion, contribution.encoded_completion) = (None, None);
+            let alternates = self.fault == DealingFault::Equivocation { alternates: true };
             match self.find_forgery(contribution.ceremony) {
+                Some(forgery) if alternates => forgery.announce_other_dealing(context, &outgoing.recipients),
                 Some(forgery) => forgery.announce_progress(context, outgoing.recipients.clone()),
                 None => self.pending_ceremony = Some(contribution.ceremony),
             }

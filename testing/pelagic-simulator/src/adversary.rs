@@ -4,12 +4,15 @@ use fastrand::Rng;
 use pelagic_dishonest::Coalition;
 use pelagic_protocol::{Committee, Genesis};
 
+use crate::disk::Contents;
 use crate::node::Nodes;
 use crate::parameters::Parameters;
 use crate::plan::{Placement, Role};
 
 pub(crate) struct Adversary {
     pub victims: Vec<usize>,
+    /// Copies of disks, by node.
+    pub backups: Vec<(usize, Contents)>,
     /// Whether the dishonest members have stopped for good.
     pub is_silent: bool,
 }
@@ -25,7 +28,7 @@ impl Adversary {
             nodes[index].role = role;
         }
         let victims = choose_correct_members(nodes, rng, committee, committee.get_weak_quorum() - 1, &[]);
-        Self { victims, is_silent: false }
+        Self { victims, backups: Vec::new(), is_silent: false }
     }
 
     /// Without a plan, dishonest members act alone.

@@ -34,13 +34,17 @@ pub enum Attack {
     Latency,
     /// Bursts, outages and losses of capacity on links or processors that the usual load nearly fills.
     Overload,
+    /// Like `Overload`, with the whole drawn load on one site too. Some seeds fail: "The slowest links" in docs/known-issues.md.
+    FullOverload,
     /// S15: each loss of data may follow as soon as the previous node is restored, while public files decay.
     DiskLosses,
+    /// S9 and S15: nodes restart or are rolled back while a step of a ceremony stalls for longer than their restoration.
+    StalledCeremonies,
 }
 
 impl Attack {
     /// Returns the attack of `seed`. `Overload` is the slowest, so it has one seed in 17. The others take turns,
-    /// except `DiskLosses`, which has a search of its own.
+    /// except `FullOverload`, `DiskLosses` and `StalledCeremonies`, which have searches of their own.
     pub fn from_seed(seed: u64) -> Self {
         if seed % 17 == 16 {
             return Self::Overload;
@@ -64,7 +68,10 @@ impl Attack {
         let (behavior_count, draw_behavior, steps): (_, fn(&mut Rng, &Parameters) -> Behavior, _) = match self
         {
             Self::Random => return Parameters::from_seed(seed),
-            Self::Overload => return draw_overload_parameters(rng, seed),
+            Self::Overload | Self::FullOverload => {
+                return draw_overload_parameters(rng, seed, self == Self::FullOverload);
+            }
+            Self::StalledCeremonies => return draw_stalled_ceremony_parameters(rng, seed),
             Self::Agreement => {
                 let unreliable_count = if rng.u8(..4) == 0 { rng.usize(..=fault_bound) } else { 0 };
                 parameters.faulty_roles = vec![Role::UnreliableDisk; unreliable_count];
@@ -173,7 +180,52 @@ fn draw_disk_loss_parameters(rng: &mut Rng, parameters: Parameters) -> Parameter
     }
 }
 
-fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
+/// One of four members is either a dishonest dealer, while the others crash, or rolled back around the first handoff's Open.
+fn draw_stalled_ceremony_parameters(rng: &mut Rng, seed: u64) -> Parameters {
+    let (has_dealer, epoch_length) = (rng.u8(..4) == 0, 96);
+    // A step of the ceremony stalls, and the omission keeps the victim from replacing its registration or its acknowledgements.
+    let (stalled_class, omission) = choose_item(
+        rng,
+        &[
+            (MessageClass::Candidates, Step::StarveOthers(MessageClass::Registrations)),
+            (MessageClass::Completions, Step::StarveVictims(MessageClass::Dealings)),
+        ],
+    );
+    let steps = vec![
+        Step::AwaitHeights(rng.u64(epoch_length / 4..epoch_length / 2)),
+        Step::ChooseVictims,
+        Step::BackUpVictims,
+        Step::StarveVictims(stalled_class),
+        Step::StarveOthers(stalled_class),
+        Step::AwaitHeights(rng.u64(..epoch_length / 3)),
+        omission,
+        Step::RestoreBackups,
+        // A restoration takes up to 16 heights.
+        Step::AwaitHeights(rng.u64(16..24)),
+        Step::Heal,
+        omission,
+        Step::AwaitEntries(rng.usize(1..=2)),
+        Step::Heal,
+    ];
+    let parameters = Parameters::new_fault_free(seed);
+    let round_interval = Duration::from_millis(parameters.round_interval_ms);
+    Parameters {
+        epoch_length,
+        phase_window_ms: 500,
+        fault_duration: round_interval * epoch_length as u32 * u32::from(has_dealer),
+        fault_interval: round_interval * 4,
+        disk_losses: vec![DiskLoss::Rollback],
+        churn_probability: 0.5,
+        corrupts_shadows: false,
+        plan: Some(Plan {
+            steps,
+            ..Plan::new(Placement::Random, Behavior::AlternatingDealings, has_dealer.into())
+        }),
+        ..parameters
+    }
+}
+
+fn draw_overload_parameters(rng: &mut Rng, seed: u64, has_full_load: bool) -> Parameters {
     let resource = choose_item(
         rng,
         &[
@@ -228,7 +280,12 @@ fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
     // With one collector per step and no second copies, the usual load is so low that one wide position exceeds it manyfold.
     let has_copies = hardware.has_datagrams && hardware.loss_probability > 0.0;
     let utilization = match resource {
-        _ if has_copies || parameters.max_latency > parameters.config.max_round_trip / 10 => utilization,
+        _ if has_full_load
+            || has_copies
+            || parameters.max_latency > parameters.config.max_round_trip / 10 =>
+        {
+            utilization
+        }
         Resource::Link | Resource::OneLink | Resource::Packets => utilization / 2.0,
         Resource::Processor => utilization / 1.5,
     };

@@ -42,7 +42,7 @@ struct Arguments {
     /// Corrupts no public file, of a node or of its shadow.
     #[arg(long)]
     no_corruption: bool,
-    /// Lets the rosters change the committee size, in every attack but `overload`.
+    /// Lets the rosters change the committee size, in every attack but `overload` and `full-overload`.
     #[arg(long)]
     resize: bool,
     /// Starts no further seed after a failure.
@@ -323,7 +323,7 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
             let attack = arguments.attack.unwrap_or(Attack::from_seed(seed));
             let mut parameters =
                 Parameters { is_tracing: arguments.trace.is_some(), ..attack.draw_parameters(seed) };
-            if arguments.resize && attack != Attack::Overload {
+            if arguments.resize && !matches!(attack, Attack::Overload | Attack::FullOverload) {
                 parameters.enable_resizing();
             }
             if arguments.no_corruption {

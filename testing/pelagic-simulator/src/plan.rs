@@ -85,6 +85,10 @@ pub enum Step {
     RestartAll,
     /// Wipes the disks of members other than victims, until `f` are faulty.
     WipeDisks,
+    /// Copies the victims' disks.
+    BackUpVictims,
+    /// Restarts the members of the last backup on those copies, until `f` are faulty.
+    RestoreBackups,
     /// Stops the dishonest members for good.
     GoSilent,
     /// Measures the usual load, and limits the resource so that the busiest host uses this portion of it.

@@ -58,7 +58,7 @@ pub struct Simulation {
 }
 
 /// The contents of a disk at one moment.
-pub struct DiskBackup(Contents);
+pub struct DiskBackup(pub(crate) Contents);
 
 /// Borrows only the fields of a `Cluster`, so that the simulation's components stay mutable.
 macro_rules! borrow_cluster {

@@ -6,7 +6,7 @@ use crate::liveness::check_further_latency;
 use crate::overload::{add_ceremony_rate, check_backlog_drains, limit_capacity, scale_capacity};
 use crate::parameters::draw_duration;
 use crate::plan::{Role, Step};
-use crate::simulation::Simulation;
+use crate::simulation::{DiskBackup, Simulation};
 
 impl Simulation {
     /// Executes `steps` in order.
@@ -71,6 +71,18 @@ fn execute_step(simulation: &mut Simulation, step: Step) {
             ) {
                 simulation.wipe_disk(index);
                 simulation.start_node(index);
+            }
+        }
+        Step::BackUpVictims => {
+            simulation.adversary.backups =
+                victims.into_iter().map(|index| (index, simulation.copy_disk(index).0)).collect();
+        }
+        Step::RestoreBackups => {
+            for (index, contents) in std::mem::take(&mut simulation.adversary.backups) {
+                if simulation.nodes.can_add_fault() {
+                    simulation.restore_disk(index, DiskBackup(contents));
+                    simulation.start_node(index);
+                }
             }
         }
         Step::LimitCapacity(resource, utilization) => limit_capacity(simulation, resource, utilization),
