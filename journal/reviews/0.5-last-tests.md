@@ -1,0 +1,18 @@
+# Second reading: the tests of 7228d792~8..c6fc7c09, and 3ce611a6
+
+By reading, unless stated. No fix was removed to see its test fail.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 7228d792 | `refresh_that_cannot_end_defers_no_carry_over` became `…_only_for_a_limited_time_and_an_unready_member` | **Looser.** It allowed 2 s, and now requires 2 to 5 s, as in 0.4.0. The expected failure beside it has another trigger. The stricter form is back as an expected failure; it pauses for 3.9 s. |
+| 7228d792 | `members_that_lose_their_disks_in_turn_…` became `f_members_…`, with 13 members for 4 | As strict for `f` losses: the quorum needs every repaired member. It no longer requires a repair of **all** members in turn. That is a withdrawn behavior, and `member_beyond_f_losses_…` is its expected failure. |
+| 7228d792 | `leaver_joiner_and_staying_member_…`, with 7 members for 4 | As strict. The assertions are unchanged, and each sharing has exactly `f` losses. |
+| 7228d792 | `refresh_supersedes_the_repaired_share_…`, and the unit test of who helps | Stricter: each keeps its case, and adds one. |
+| 7228d792 | `at_most_f_members_…`, `share_beyond_f_losses_…`, `loss_beyond_f_…` | New. `lose_more_than_f_disks` asserts that the epoch has not ended, so a handoff cannot satisfy them. |
+| bebf98b8 | `member_whose_refresh_does_not_end_…` | New. It bounds the repair from both sides, and excludes a refresh. |
+| cfaae6f9 | `weak_quorum_of_upgraded_members_…` | New. Its second height is the case that the fix adds. |
+| acf8bae3 | Two repairs of sealed records | As strict as the deleted expected failures were about the end of a repair. They accept any variant; `pelagic-history` compares the bytes. Their limit is an hour, so they show no latency. |
+| 2d012a81 | `validator_withholds_a_substitute_…` | New. Any error would count as withheld, but the same server has just served height 2. `create_sealed_network` was only split. |
+| 02cf78e4 | `migration_carries_on_…` | Stricter: five files for one. |
+| 5268a942, 64763066, 3dc245ba, 224d765a | Five expected failures | New. Each expects the message of its last assertion, so a failed set-up does not pass for it. The search of 224d765a has a passing control. |
+| 3ce611a6 | `receiver_without_the_roster_…` | New. It requires a fresh key of every receiver, for a joiner and a member. The changes to the unit tests of `repairs.rs` are formatting. |
