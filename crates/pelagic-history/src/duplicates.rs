@@ -1,4 +1,4 @@
-//! The file `duplicates-v1.bin`: a second copy of each record of the last two epochs, after its size.
+//! The file `duplicates-v1.bin`: a second copy of each record of the last two segments, after its size.
 //!
 //! Until its segment is sealed, a record may be the only copy of the variant that clients have cached. A repair therefore
 //! stores the duplicate instead of another variant (H9). The file is sparse, never synced, and verified at each use.
@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use pelagic_certificate::{Certificate, MAX_COMMITTEE_SIZE, compute_final_size};
 use pelagic_files::{BLOCK_SIZE, DiskFile};
+use pelagic_segment::MAX_SEGMENT_HEIGHT_COUNT;
 
 use crate::HistoryError;
 use crate::contents::Contents;
@@ -37,7 +38,8 @@ impl DuplicateFile {
         Ok(Self {
             file: directory.open_file(FILE_NAME, Access::ReadWrite)?,
             first_height,
-            kept_count: directory.anchor.get_epoch_length().saturating_mul(2).max(BATCH_SIZE),
+            kept_count: (2 * directory.anchor.get_epoch_length().min(MAX_SEGMENT_HEIGHT_COUNT))
+                .max(BATCH_SIZE),
             freed_height: first_height.into(),
             next_filled_height: first_height.into(),
         })

@@ -97,8 +97,7 @@ fn only_recent_heights_have_duplicates() {
     let history = History::open(&directory, &chain.anchor).unwrap();
     for heights in [20_001..=50_000, 1..=20_000] {
         history.insert(&chain.build_unsigned_range(heights)).and_then(|()| history.sync()).unwrap();
-        let slot_count =
-            directory.path().join(DUPLICATES_FILE).metadata().unwrap().blocks() * 512 / SLOT_SIZE;
+        let slot_count = count_slots(directory.path());
         assert!((6000..6500).contains(&slot_count), "{slot_count}");
     }
 }
@@ -116,4 +115,31 @@ fn height_keeps_its_bytes_after_the_loss_of_both_copies_and_its_digest() {
     history.insert(&[chain.sign_height(50)]).unwrap();
     let visit = |record: &[u8]| assert!(record == expected.encode(), "height 50 has changed its bytes");
     history.visit_unchanged_range(50, 1, visit).unwrap();
+}
+
+fn count_slots(directory: &Path) -> u64 {
+    directory.join(DUPLICATES_FILE).metadata().unwrap().blocks() * 512 / SLOT_SIZE
+}
+
+/// A validator without clients syncs only as the writer.
+#[test]
+fn old_duplicates_are_freed_without_any_reader() {
+    let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(3000), tempfile::tempdir().unwrap());
+    let history = History::open(&directory, &chain.anchor).unwrap();
+    history.insert(&chain.build_unsigned_range(1..=20_000)).and_then(|()| history.sync_as_writer()).unwrap();
+    history.reread_missing_records().unwrap();
+    let slot_count = count_slots(directory.path());
+    assert!((6000..6500).contains(&slot_count), "{slot_count}");
+}
+
+#[test]
+fn long_epoch_keeps_the_duplicates_of_two_segments() {
+    let (chain, directory) = (TestChain::new(1, 4).with_epoch_length(1 << 30), tempfile::tempdir().unwrap());
+    let history = History::open(&directory, &chain.anchor).unwrap();
+    let highest = 2 * pelagic_segment::MAX_SEGMENT_HEIGHT_COUNT + 5000;
+    for heights in [1..=6000, highest..=highest] {
+        history.insert(&chain.build_unsigned_range(heights)).and_then(|()| history.sync()).unwrap();
+    }
+    let slot_count = count_slots(directory.path());
+    assert!((1000..1500).contains(&slot_count), "{slot_count}");
 }

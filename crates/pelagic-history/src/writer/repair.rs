@@ -15,6 +15,8 @@ const REREAD_BATCH_SIZE: u64 = 4096;
 
 impl Writer {
     pub(crate) fn reread_missing_records(&self) -> Result<(), HistoryError> {
+        // A validator without clients syncs only as the writer, which must not wait for this.
+        self.duplicates.free_old_slots(&self.contents);
         // A full disk must not prevent a repair.
         let _ = self.duplicates.fill_empty_slots(&self.contents);
         let (files, mut valid) = (self.contents.records.list_files(), RangeInclusiveSet::new());
