@@ -15,6 +15,7 @@ use pelagic_crypto::sha256::compute_sha256;
 use pelagic_devnet::deployment::{ANCHOR_FILE, MANIFEST_FILE};
 use pelagic_devnet::files::encode_json;
 use pelagic_devnet::manifest::Manifest;
+use pelagic_node::OPERATOR_ADDRESS;
 use pelagic_node::files::{read_anchor_file, read_json_file};
 use serde_json::Value;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -347,13 +348,28 @@ fn is_transient(error: &ClientError, has_printed: bool) -> bool {
     })
 }
 
-pub async fn fetch_first_document(endpoints: Vec<Endpoint>, name: &str) -> Result<(Endpoint, Value)> {
+/// Repeats a request that only an operator may make from [`OPERATOR_ADDRESS`], which an explicit `operator_networks` may lack.
+async fn fetch_json(endpoint: &Endpoint, path: &str) -> Result<Value, EndpointError> {
+    match endpoint.fetch_json(path, STATUS_TIMEOUT).await {
+        Err(refusal) if refusal.get_code() == Some("operators_only") => {
+            let endpoint = endpoint.clone().bind_source_address(OPERATOR_ADDRESS);
+            endpoint.fetch_json(path, STATUS_TIMEOUT).await.map_err(|error| match error {
+                EndpointError::Status { .. } => error,
+                // That address reaches no other host.
+                _ => refusal,
+            })
+        }
+        result => result,
+    }
+}
+
+async fn fetch_first_document(endpoints: Vec<Endpoint>, name: &str) -> Result<(Endpoint, Value)> {
     let mut requests = JoinSet::new();
     for (index, endpoint) in endpoints.into_iter().enumerate() {
         let path = format!("/v1/{name}");
         requests.spawn(async move {
             tokio::time::sleep(if index == 0 { Duration::ZERO } else { STATUS_HEDGE_DELAY }).await;
-            (endpoint.fetch_json(&path, STATUS_TIMEOUT).await, endpoint)
+            (fetch_json(&endpoint, &path).await, endpoint)
         });
     }
     let mut last_error = anyhow::anyhow!("the devnet has no nodes");

@@ -4,13 +4,11 @@ use std::io::{Write, stdout};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use pelagic_client::{Endpoint, EndpointError};
 use pelagic_devnet::files::encode_json;
-use pelagic_node::OPERATOR_ADDRESS;
 use serde_json::Value;
 use tabwriter::TabWriter;
 
-use crate::client::{ServerArguments, fetch_first_document, replace_control_characters, run_requests};
+use crate::client::{ServerArguments, replace_control_characters};
 
 /// Each heading with its field of `/v1/members`.
 const COLUMNS: [(&str, &str); 11] = [
@@ -48,20 +46,8 @@ fn format_cell(member: &Value, field: &str) -> String {
     replace_control_characters(&text)
 }
 
-/// Repeats a refused request from [`OPERATOR_ADDRESS`], which an explicit `operator_networks` may lack.
-async fn fetch_members(endpoints: Vec<Endpoint>) -> Result<(Endpoint, Value)> {
-    match fetch_first_document(endpoints.clone(), "members").await {
-        Err(error) if matches!(error.downcast_ref(), Some(EndpointError::Status { status: 403, .. })) => {
-            let endpoints =
-                endpoints.into_iter().map(|endpoint| endpoint.bind_source_address(OPERATOR_ADDRESS));
-            fetch_first_document(endpoints.collect(), "members").await.or(Err(error))
-        }
-        result => result,
-    }
-}
-
 pub fn run_members(arguments: &MembersArguments) -> Result<()> {
-    let (endpoint, document) = run_requests(fetch_members(arguments.servers.list_endpoints()?))?;
+    let (endpoint, document) = arguments.servers.fetch_document("members")?;
     if arguments.json {
         return Ok(stdout().write_all(&encode_json(&document))?);
     }

@@ -200,9 +200,14 @@ fn members_command_works_on_the_host_although_a_local_proxy_is_refused() {
         .edit_config(|config| config.operator_networks = Some(vec!["127.0.0.1/32".parse().unwrap()]));
     network.start_nodes(0..4);
     network.wait_for_shares(0..4);
+    network.finalize_height(1);
     for node in &network.nodes[..2] {
         for url in [node.client_url.clone(), node.client_url.replace("127.0.0.1", "localhost")] {
             assert_eq!(network.run_binary(&format!("members --url {url}")).lines().count(), 5);
+            assert!(network.run_binary(&format!("explain 1 --url {url}")).contains("1, final"));
+            network.workspace.expect_failure(&format!("explain 9 --url {url}"), 1, "no record of height 9");
+            let urls = format!("{url},{}", network.nodes[2].chain_url);
+            assert_eq!(network.run_binary(&format!("members --url {urls}")).lines().count(), 5);
         }
     }
     let proxy_url = pelagic_test_support::SlowLink::new(u32::MAX).start_proxy(&network.nodes[0].client_url);
