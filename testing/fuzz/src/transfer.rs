@@ -23,8 +23,11 @@ const TAR_BLOCK_SIZE: usize = 512;
 const TRANSFER_ID: u64 = 7;
 const RECORD_FILE: &str = "transfer-v1.json";
 
+/// The content of each relative path.
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
 /// A stream, and the result of [`read_files`] on its sender.
-static ORIGINAL: LazyLock<(Vec<u8>, BTreeMap<PathBuf, Vec<u8>>)> = LazyLock::new(|| {
+static ORIGINAL: LazyLock<(Vec<u8>, Files)> = LazyLock::new(|| {
     let root = create_host();
     let path = root.path().join("data");
     let owner =
@@ -88,7 +91,7 @@ fn list_locations(root: &Path) -> Vec<RecordLocation> {
 }
 
 /// Omits the files that differ between two hosts, and the temporary ones.
-fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+fn read_files(directory: &Path) -> Files {
     let mut paths = list_data_files(directory).unwrap();
     paths.retain(|path| {
         ![RECORD_FILE, "origin-v1.json", ".tmp"].iter().any(|suffix| path.to_string_lossy().ends_with(suffix))

@@ -124,11 +124,13 @@ fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
 fn chain_node_that_awaits_each_reply_keeps_up_with_rounds_of_two_and_a_half_syncs() {
     let mut network = start_network();
     let trigger_path = restart_with_fault(&mut network, 0..1, "SLOW_SYNC");
+    // The reply for a height that the others have made final would await no write.
+    network.kill_nodes([3]);
     network.finalize_height(FINAL_HEIGHT + 1);
     fs::write(&trigger_path, "").unwrap();
     for height in FINAL_HEIGHT + 2..FINAL_HEIGHT + 8 {
         let block = derive_main_block(height);
-        (1..4).for_each(|index| network.nodes[index].submit_block(&block));
+        (1..3).for_each(|index| network.nodes[index].submit_block(&block));
         let start = Instant::now();
         network.nodes[0].submit_block(&block);
         let duration = start.elapsed();
