@@ -12,7 +12,7 @@
 
 The first plan exchanged the variant only in `History::insert`. A repair by a sealed chunk would then have left a record that differs from the seal, without a file of variants, until the next scrub. So `Chunk::accept_bytes` asks for it too.
 
-A duplicate has no checksum. It counts if it has the intact digest of its height, or else valid signatures. The file is never synced: after each start, a background pass copies the records that have none, 4,096 per second, which also covers an upgrade.
+A duplicate has no checksum. It counts if it has valid signatures, and its height has no other intact digest. [The digest alone](../bugs/new-duplicate-of-another-anchor.md) was not enough. The file is never synced: after each start, a background pass copies the records that have none, 4,096 per second, which also covers an upgrade.
 
 With two copies, withholding is the answer to a double fault only. So the rule that gave up an unsealed original is deleted, and a substitute in the running epoch is withheld too.
 

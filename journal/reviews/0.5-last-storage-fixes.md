@@ -4,7 +4,7 @@ A model that wrote none of these changes read them, and ran them on four validat
 
 ## Finds
 
-Both are fixed: [duplicates that were never freed](../bugs/new-duplicates-were-never-freed.md), and [a refused `explain`](../bugs/new-explain-refused-on-the-host.md).
+All are fixed: [a duplicate of another anchor](../bugs/new-duplicate-of-another-anchor.md), [duplicates that were never freed](../bugs/new-duplicates-were-never-freed.md), and [a refused `explain`](../bugs/new-explain-refused-on-the-host.md).
 
 ## What held
 
@@ -32,6 +32,5 @@ Both are fixed: [duplicates that were never freed](../bugs/new-duplicates-were-n
 
 ## Not tried
 
-- A duplicate with an intact digest is stored without a check of its signatures. After a new anchor for the same blocks, deleting only the records and `anchor.json` of a history could leave such a pair. The guide deletes the whole directory.
 - A power loss can keep the size of a duplicate and lose its end. The pass after a start does not fill that slot.
 - A secret in UTF-16 is decoded in a growing buffer, whose earlier allocations are not erased.

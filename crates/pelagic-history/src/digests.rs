@@ -122,14 +122,25 @@ impl DigestFile {
         Ok(replaced.map(|(entry, _)| entry).collect())
     }
 
-    /// Returns whether `certificate` has the intact digest of its height, or else, without one, valid signatures.
-    pub(crate) fn confirms_certificate(&self, certificate: &Certificate) -> Result<bool, HistoryError> {
-        let (height, bytes) = (certificate.body.height, certificate.encode());
-        let entry = self.read_entries(height, 1)?[0];
-        Ok(match has_checksum(height, entry) {
-            true => entry == compute_digest(height, &bytes),
-            false => self.verify_certificates([&bytes[..]]),
-        })
+    /// Returns those of `certificates` that have valid signatures, and whose height has no other intact digest. A digest
+    /// alone proves nothing, since it may be left from another anchor.
+    pub(crate) fn select_confirmed(
+        &self,
+        certificates: Vec<Certificate>,
+    ) -> Result<Vec<Certificate>, HistoryError> {
+        let mut candidates = Vec::new();
+        for certificate in certificates {
+            let (height, bytes) = (certificate.body.height, certificate.encode());
+            let entry = self.read_entries(height, 1)?[0];
+            if !has_checksum(height, entry) || entry == compute_digest(height, &bytes) {
+                candidates.push((certificate, bytes));
+            }
+        }
+        if !candidates.is_empty() && !self.verify_certificates(candidates.iter().map(|(_, bytes)| &bytes[..]))
+        {
+            candidates.retain(|(_, bytes)| self.verify_certificates([&bytes[..]]));
+        }
+        Ok(candidates.into_iter().map(|(certificate, _)| certificate).collect())
     }
 
     /// Adds the checksum to each of `entries` that release 0.4.0 has written for another variant of its certificate. Such an

@@ -109,12 +109,11 @@ impl Writer {
                 && originals
                     .get(&height)
                     .is_none_or(|digest| *digest == compute_digest(height, &duplicate.encode()))
-                && self.digests.confirms_certificate(&duplicate)?
             {
                 variants.push(duplicate);
             }
         }
-        Ok(variants)
+        self.digests.select_confirmed(variants)
     }
 
     /// The caller holds `write_lock`.

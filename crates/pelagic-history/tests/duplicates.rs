@@ -143,3 +143,18 @@ fn long_epoch_keeps_the_duplicates_of_two_segments() {
     let slot_count = count_slots(directory.path());
     assert!((1000..1500).contains(&slot_count), "{slot_count}");
 }
+
+/// An operator has deleted only the records and the anchor, and a new network certifies the same blocks.
+#[test]
+fn duplicate_of_another_anchor_is_never_stored() {
+    let (old_chain, chain) = (TestChain::new(1, 4), TestChain::new(2, 4));
+    let (directory, size) = (tempfile::tempdir().unwrap(), chain.sign_height(50).encode().len());
+    create_history(directory.path(), &old_chain);
+    for name in ["anchor.json".into(), format!("certificates-v1-{size}.bin")] {
+        fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    let history = History::open(&directory, &chain.anchor).unwrap();
+    history.insert(&chain.sign_range(1..=101)).unwrap();
+    assert_eq!(history.read_certificate(1).unwrap(), Some(chain.sign_height(1)));
+    assert_eq!(history.visit_unchanged_range(1, 101, |_| {}).unwrap(), 101);
+}
