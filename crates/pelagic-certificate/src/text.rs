@@ -69,8 +69,12 @@ pub fn decode_hex_array<const N: usize>(text: &str) -> Result<[u8; N], HexError>
 pub fn decode_text(bytes: &[u8]) -> Option<Cow<'_, str>> {
     let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
         let (units, []) = bytes.as_chunks() else { return None };
-        let units = units.iter().copied().map(decode_unit);
-        char::decode_utf16(units).collect::<Result<String, _>>().ok().map(Cow::Owned)
+        // A reallocation would leave a copy of a secret in freed memory. A unit takes at most 3 bytes of UTF-8.
+        let mut text = String::with_capacity(3 * units.len());
+        for character in char::decode_utf16(units.iter().copied().map(decode_unit)) {
+            text.push(character.ok()?);
+        }
+        Some(Cow::Owned(text))
     };
     match bytes {
         [0xff, 0xfe, rest @ ..] => decode_utf16(rest, u16::from_le_bytes),
