@@ -22,7 +22,7 @@ Each was written before its cluster started.
 15. **Do 133 repairs still pass with their bound?** One deployment.
 16. **Do 400 members keep every promise if a third of the hosts lose power during a handoff, and if a region is partitioned?** Only separate machines lose unsynced writes and connections together. One deployment before the last fixes, and one after.
 17. **Why did 31 leavers of that run not retire within 60 s?** The same run, traced, with each leaver's state and the time of the seal.
-18. **Do the repair records and the last changes of timeouts keep the fault scenarios passing at 400, and do joiners that no longer abstain shorten a return?** Five deployments.
+18. **Do the repair records and the last changes of timeouts keep the fault scenarios passing at 400, and do joiners that no longer abstain shorten a return?** Seven deployments. The four scenarios whose causes are unchanged do not run.
 19. **Do those changes affect the main job?** Three deployments, each alternating with 0.4.0.
 
 ## Method
