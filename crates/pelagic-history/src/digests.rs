@@ -187,7 +187,11 @@ impl DigestFile {
             .is_ok()
     }
 
-    fn read_entries(&self, first_height: u64, entry_count: usize) -> Result<Vec<Digest>, HistoryError> {
+    pub(crate) fn read_entries(
+        &self,
+        first_height: u64,
+        entry_count: usize,
+    ) -> Result<Vec<Digest>, HistoryError> {
         let mut entries = vec![Digest::default(); entry_count];
         self.file.read_readable_blocks(entries.as_flattened_mut(), self.compute_offset(first_height))?;
         Ok(entries)

@@ -12,6 +12,7 @@ use pelagic_segment::MAX_SEGMENT_HEIGHT_COUNT;
 
 use crate::HistoryError;
 use crate::contents::Contents;
+use crate::digests::{DigestFile, compute_digest};
 use crate::directory::{Access, Directory};
 
 const FILE_NAME: &str = "duplicates-v1.bin";
@@ -51,8 +52,7 @@ impl DuplicateFile {
         heights: RangeInclusive<u64>,
     ) -> Result<Vec<Certificate>, HistoryError> {
         let decode_slot = |(slot, height): (&Slot, u64)| {
-            let (size, bytes) = slot.split_first_chunk().filter(|(size, _)| **size != [0; 2])?;
-            let certificate = Certificate::decode(bytes.get(..u16::from_be_bytes(*size).into())?).ok();
+            let certificate = Certificate::decode(get_slot_content(slot)?).ok();
             certificate.filter(|certificate| certificate.body.height == height)
         };
         Ok(self.read_slots(heights.clone())?.iter().zip(heights).filter_map(decode_slot).collect())
@@ -83,8 +83,12 @@ impl DuplicateFile {
         Ok(())
     }
 
-    /// Copies the next records that have no duplicate, because of an earlier release or a power loss.
-    pub(crate) fn fill_empty_slots(&self, contents: &Contents) -> Result<(), HistoryError> {
+    /// Copies the next records that have no duplicate with their digest, because of an earlier release or a power loss.
+    pub(crate) fn fill_empty_slots(
+        &self,
+        contents: &Contents,
+        digests: &DigestFile,
+    ) -> Result<(), HistoryError> {
         let (first_kept, highest) = self.compute_kept_heights(contents).into_inner();
         let first = self.next_filled_height.swap(u64::MAX, Ordering::Relaxed).max(first_kept);
         if first > highest {
@@ -94,9 +98,13 @@ impl DuplicateFile {
         if last < highest {
             self.next_filled_height.store(last + 1, Ordering::Relaxed);
         }
-        let slots = (first..=last).zip(self.read_slots(first..=last)?);
-        let empty_heights =
-            slots.filter(|(_, slot)| slot.starts_with(&[0; 2])).map(|(height, _)| height..=height);
+        let entries = digests.read_entries(first, (first..=last).count())?;
+        let slots = (first..=last).zip(self.read_slots(first..=last)?).zip(entries);
+        let empty_heights = slots.filter_map(|((height, slot), entry)| {
+            let is_intact =
+                get_slot_content(&slot).is_some_and(|bytes| compute_digest(height, bytes) == entry);
+            (!is_intact).then_some(height..=height)
+        });
         let heights = &empty_heights.collect() & contents.index.read().get_stored();
         (contents.records.read_certificates(&heights)?.into_iter())
             .try_for_each(|(height, certificate)| self.write_duplicates(contents, height, &[certificate]))
@@ -131,4 +139,9 @@ impl DuplicateFile {
         (height.checked_sub(self.first_height).and_then(|index| index.checked_mul(SLOT_SIZE as u64)))
             .ok_or(HistoryError::HeightOutOfRange { height })
     }
+}
+
+fn get_slot_content(slot: &Slot) -> Option<&[u8]> {
+    let (size, bytes) = slot.split_first_chunk().filter(|(size, _)| **size != [0; 2])?;
+    bytes.get(..u16::from_be_bytes(*size).into())
 }

@@ -158,3 +158,21 @@ fn duplicate_of_another_anchor_is_never_stored() {
     assert_eq!(history.read_certificate(1).unwrap(), Some(chain.sign_height(1)));
     assert_eq!(history.visit_unchanged_range(1, 101, |_| {}).unwrap(), 101);
 }
+
+/// A power loss keeps the size of a duplicate and loses its end, with or without the unsynced digests.
+#[test]
+fn torn_duplicate_is_written_again_after_a_start() {
+    for has_digests in [true, false] {
+        let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+        create_history(directory.path(), &chain);
+        let file = fs::File::options().write(true).open(directory.path().join(DUPLICATES_FILE)).unwrap();
+        file.set_len(49 * SLOT_SIZE + 100).unwrap();
+        if !has_digests {
+            fs::remove_file(directory.path().join("digests-v1.bin")).unwrap();
+        }
+        History::open(&directory, &chain.anchor).unwrap().reread_missing_records().unwrap();
+        let history = open_without_height_50(directory.path(), &chain);
+        history.insert(&[chain.sign_height(50)]).unwrap();
+        assert_served_variant(&history, &chain);
+    }
+}

@@ -18,7 +18,7 @@ impl Writer {
         // A validator without clients syncs only as the writer, which must not wait for this.
         self.duplicates.free_old_slots(&self.contents);
         // A full disk must not prevent a repair.
-        let _ = self.duplicates.fill_empty_slots(&self.contents);
+        let _ = self.duplicates.fill_empty_slots(&self.contents, &self.digests);
         let (files, mut valid) = (self.contents.records.list_files(), RangeInclusiveSet::new());
         for file in files.iter() {
             for heights in self.select_missing_heights(file)? {
