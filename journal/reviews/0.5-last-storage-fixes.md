@@ -32,5 +32,20 @@ All are fixed: [a duplicate of another anchor](../bugs/new-duplicate-of-another-
 
 ## Not tried
 
-- A power loss can keep the size of a duplicate and lose its end. The pass after a start does not fill that slot.
 - A secret in UTF-16 is decoded in a growing buffer, whose earlier allocations are not erased.
+
+## A second review: power losses and the operator's tools
+
+Another model ran four validators and relays, with 115 variants that no peer had. No served height changed its bytes. Every commit should stay.
+
+| change | run | verdict |
+| --- | --- | --- |
+| Duplicates | 321 series of 1 to 4 power losses of a relay, at random system calls, with random unsynced sectors kept and a random upstream. 97 had sealed epochs; some of those were pruned, or had a damaged block. | 319 held. One seed failed in both of its runs: [the digest of an unserved height](../bugs/new-digest-of-an-unserved-height.md), which is older than the duplicates, and open. |
+| Duplicates | A file that ends inside a slot, a restart, and a damaged block | [One height was withheld](../bugs/new-torn-duplicate.md). Fixed. |
+| Duplicates | A validator with a damaged block before `migrate`, before an unsealed `import` and before a sealed one; then 10 power losses, `audit` and `decommission` | Held. The record file's own copies repaired the block of the unsealed `import`. |
+| `migrate` | A corrupt repair record | Held. It was moved, and the start restored it. The refusal of a foreign entry was only read. |
+| `members`, `explain` | Listeners and URLs with IPv6 addresses | 403 with the default `operator_networks`, since 127.0.74.1 is IPv4. A proxy shares `::1`, so the default stays. The manual now says what to list, which works. |
+
+A wrong guess: the first comparison showed the open bug only in the new build. It depended on whether the snapshot's sync had ended before the kill.
+
+Not tried: a validator's unsealed heights older than two segments, which have no duplicate, and `migrate` from 0.4.0.
