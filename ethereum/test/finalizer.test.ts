@@ -402,6 +402,41 @@ test("continues after a restart once the node shows the effect of an update in p
   );
 });
 
+test("lets no update overtake one that another process has sent since its start", async (context) => {
+  const { node, provider, client, startProxy } = await createFixture(context, 3);
+  const standby = await startProxy();
+  await client.setHead(getHash(4));
+  const deliverUpdate = withholdUpdate(provider, breakConnection);
+  await assert.rejects(client.setHead(getHash(5)));
+  await assert.rejects(standby.client.setHead(getHash(6)), /still apply/);
+  await deliverUpdate();
+  await standby.finalizer.advanceFinality().catch(() => undefined);
+  // The standby has left the record to its writer.
+  assert.ok((await startProxy()).engine.updates.hasUnansweredUpdate);
+  await standby.client.setHead(getHash(6));
+  assert.deepEqual(
+    node.updates.map(({ headBlockHash }) => headBlockHash),
+    [4, 5, 6].map((height) => getHash(height)),
+  );
+});
+
+test("does not wait for an update to which another process has received the answer", async (context) => {
+  const { node, provider, client, startProxy } = await createFixture(context, 3);
+  const { behavior } = provider;
+  const successor = new Promise<Awaited<ReturnType<typeof startProxy>>>((resolve) => {
+    provider.behavior = async (exchange) => {
+      if (isUpdate(exchange.request)) {
+        provider.behavior = behavior;
+        resolve(await startProxy());
+      }
+      return forwardRequest(exchange);
+    };
+  });
+  await client.setHead(getHash(4));
+  await (await successor).client.setHead(getHash(5));
+  assert.equal(node.tags.latest, getHash(5));
+});
+
 test("does not repeat the expired update of an earlier process", async (context) => {
   const { node, provider, client, startProxy } = await createFixture(context, 3);
   withholdUpdate(provider, breakConnection);

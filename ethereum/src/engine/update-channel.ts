@@ -8,6 +8,7 @@
  *
  * Each update is stored before it is sent, so a restart does not end that wait.
  */
+import { isDeepStrictEqual } from "node:util";
 import { type Hash, isHash } from "viem";
 import { describeError, Problem } from "../problem.ts";
 
@@ -67,11 +68,22 @@ export class UpdateChannel {
   #appliedChoice: ForkChoice | undefined;
   #unanswered: UnansweredUpdate | undefined;
   #tokenAgeMs = UPDATE_TOKEN_AGE_MS;
+  /** The store's content at the last read. */
+  #inheritedRecord: UpdateRecord | undefined;
+  #hasSentUpdate = false;
 
   constructor(node: UpdateTarget, store?: UpdateStore) {
     this.#node = node;
     this.#store = store;
-    const record = store?.readUpdate();
+    this.#inheritUpdate();
+  }
+
+  /** Until this process sends an update, its predecessor can still run and change the store. */
+  #inheritUpdate(): void {
+    if (this.#hasSentUpdate) return;
+    const record = this.#store?.readUpdate();
+    if (isDeepStrictEqual(record, this.#inheritedRecord)) return;
+    this.#inheritedRecord = record;
     this.#unanswered = record && {
       ...record,
       isInherited: true,
@@ -85,6 +97,7 @@ export class UpdateChannel {
 
   /** Posts `body`, which names `choice`. It has no timeout, and throws unless the node has ended the call. */
   async sendUpdate(choice: ForkChoice, body = formatUpdate(choice)): Promise<UpdateReply> {
+    this.#hasSentUpdate = true;
     const previous = this.#appliedChoice;
     this.#appliedChoice = undefined;
     const hasVisibleEffect = previous !== undefined && !isSameEffect(previous, choice);
@@ -127,6 +140,7 @@ export class UpdateChannel {
   async settleUpdate(
     reviseChoice: (choice: ForkChoice) => Promise<ForkChoice | undefined>,
   ): Promise<void> {
+    this.#inheritUpdate();
     const update = this.#unanswered;
     if (update === undefined) return;
     const hasChoice = await this.#node.hasForkChoice(update.choice).catch((error: unknown) => {
@@ -147,7 +161,8 @@ export class UpdateChannel {
     if (choice) await this.sendUpdate(choice);
     else {
       this.#unanswered = undefined;
-      await this.#store?.writeUpdate(undefined);
+      // A predecessor that still runs may have stored a later update.
+      if (!update.isInherited) await this.#store?.writeUpdate(undefined);
     }
   }
 }
