@@ -24,6 +24,19 @@ test("waits for over 256 --confirmations on a chain that mines on demand", async
   assert.equal(await destination.client.getBlockNumber(), 2n + 260n);
 });
 
+for (const [code, message] of [
+  [-32000, "invalid block number"],
+  [-32700, 'Cannot wrap "finalized" as a json-rpc type; strings must be prefixed with "0x".'],
+] as const) {
+  test(`applies --confirmations if the node cannot parse the tag, with code ${code}`, async (context) => {
+    const { source, destination, startDeployment } = await createDeploymentFixture(context);
+    await source.client.mine({ blocks: 65 });
+    interceptTag(destination.provider, createErrorReply(code, message));
+    await assertContracts(startDeployment({ confirmations: 2 }), source, destination);
+    assert.equal(await destination.client.getBlockNumber(), 2n + 2n);
+  });
+}
+
 test("takes no failed read of the finalized tag for its absence", async (context) => {
   const { source, destination, startDeployment } = await createDeploymentFixture(context);
   await destination.client.mine({ blocks: 65 });

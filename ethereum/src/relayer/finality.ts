@@ -17,7 +17,8 @@ const FIRST_RETRY_COUNT = 9;
 /** About 15 minutes of refused requests. A failure after the creations would waste their fees. */
 const RETRY_COUNT = 600;
 /** A node that predates the tag refuses it as a parameter, or with such a text. */
-const UNKNOWN_TAG_PATTERN = /unsupported|not (supported|allowed)/i;
+const UNKNOWN_TAG_PATTERN =
+  /unsupported|not (supported|allowed)|invalid block (number|tag|specifier)|0x prefix|prefixed with "0x"/i;
 
 export interface ChainHeights {
   readonly latestHeight: bigint;
