@@ -21,6 +21,7 @@ import {
   createErrorReply,
   FAULTS,
   forwardRequest,
+  type Provider,
   type RpcRequest,
   startProvider,
 } from "../test-support/provider.ts";
@@ -66,7 +67,7 @@ async function createFixture(context: TestContext) {
     const balance = await client.getBalance({ address });
     return balance - budget.computeAllowance(balance, timeMs);
   };
-  return { account, provider, setBalance, startRelayer, deliverMessage, restoreFloor };
+  return { account, provider, history, setBalance, startRelayer, deliverMessage, restoreFloor };
 }
 
 function countBlocks({ params }: RpcRequest): number {
@@ -124,6 +125,80 @@ test("takes no outage of the endpoint for a day without fees", async (context) =
     return forwardRequest(exchange);
   };
   await assert.rejects(restoreFloor(), /HTTP request failed/);
+});
+
+for (const method of ["eth_getLogs", "eth_getTransactionReceipt"]) {
+  test(`counts its fees after a rate limit on ${method}`, async (context) => {
+    const { provider, deliverMessage, restoreFloor } = await createFixture(context);
+    await deliverMessage();
+    const refuseRequest = createErrorReply(-32005, "rate limit exceeded");
+    // This exceeds the retries of one search.
+    let remainingRefusalCount = 25;
+    provider.behavior = (exchange) => {
+      const isRefused = exchange.request.method === method && remainingRefusalCount-- > 0;
+      return (isRefused ? refuseRequest : forwardRequest)(exchange);
+    };
+    assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
+  });
+}
+
+/** Allows `count` requests for receipts. The next one fails, and every request after it. */
+function setReceiptQuota(provider: Provider, count: number): void {
+  const refuseRequest = createErrorReply(-32005, "rate limit exceeded");
+  let remainingCount = count;
+  provider.behavior = (exchange) => {
+    if (exchange.request.method === "eth_getTransactionReceipt") remainingCount--;
+    return (remainingCount < 0 ? refuseRequest : forwardRequest)(exchange);
+  };
+}
+
+test("completes a search whose receipts exceed the endpoint's quota", async (context) => {
+  const { provider, deliverMessage, restoreFloor } = await createFixture(context);
+  await deliverMessage();
+  await deliverMessage();
+  // The gateway also has the transactions of earlier tests, which any search reads.
+  const logs = await client.getLogs({ address: bridge.inbox.address, fromBlock: 0n });
+  const transactionCount = new Set(logs.map((log) => log.transactionHash)).size;
+  setReceiptQuota(provider, 2 * (transactionCount - 1));
+  await assert.rejects(restoreFloor(), /rate limit/);
+  setReceiptQuota(provider, 2);
+  assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
+});
+
+test("counts the time of interrupted searches toward the timeout, and not that of an outage", async (context) => {
+  const { provider, history, deliverMessage } = await createFixture(context);
+  await deliverMessage();
+  const getTime = performance.now.bind(performance);
+  let offsetMs = 0;
+  context.mock.method(performance, "now", () => getTime() + offsetMs);
+  const interruptSearch = async (durationMs: number): Promise<void> => {
+    provider.behavior = (exchange) => {
+      if (exchange.request.method !== "eth_getLogs") return forwardRequest(exchange);
+      offsetMs += durationMs;
+      provider.behavior = FAULTS.htmlWithStatus502;
+      return provider.behavior(exchange);
+    };
+    await assert.rejects(history.listBalances(assert.ifError), /HTTP request failed/);
+    provider.behavior = forwardRequest;
+  };
+  await interruptSearch(61_000);
+  offsetMs += DAY_MS;
+  assert.equal((await history.listBalances(assert.ifError)).length, 1);
+  await interruptSearch(61_000);
+  const errors: unknown[] = [];
+  await history.listBalances((error) => errors.push(error));
+  assert.match(String(errors), /after 120000 ms/);
+});
+
+test("counts the fees since an old copy of its file", {
+  todo: "expected to fail: a file with any value is taken for a current one",
+}, async (context) => {
+  const file = join(createTemporaryDirectory(context), "budget.json");
+  const [timeMs, createBudget] = [Date.now(), () => new Budget(20, () => file, assert.fail)];
+  createBudget().computeAllowance(100n, timeMs - 2 * DAY_MS);
+  const budget = createBudget();
+  await budget.restoreBalances(async () => [{ balance: 100n, timeMs }]);
+  assert.equal(budget.computeAllowance(85n, timeMs), 5n);
 });
 
 test("counts a reverted transaction after a restart that erases the state directory", {

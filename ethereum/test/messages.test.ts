@@ -171,6 +171,10 @@ test("stops at its daily budget under a flood, also after a restart, and continu
   await earlier.stopProcess("SIGKILL");
   await startRelayer(context, options).waitForProblem("budget_exhausted");
   assert.deepEqual(listTransactions(destinationProxy), []);
+  // The budget is from the file, and not from a search for fees.
+  assert.ok(
+    destinationProxy.requests.every(({ method }) => method !== "eth_getTransactionReceipt"),
+  );
   // The last transaction can exceed the budget by one message.
   assert.ok((await client.getBalance(account)) > (balance * 70n) / 100n);
   assert.equal(await getStatus(proofs.at(-1) as LogProof), PENDING);

@@ -14,6 +14,7 @@
   | An empty budget whenever the search fails | A relayer of 0.4.0 whose endpoint has no logs would stop at its upgrade |
 
 - **Cost.** Until the first message, each start of an account that has sent any transaction takes two requests per 1,000 blocks, and up to four per transaction, for at most 2 minutes. Deleting the file no longer forgets the day's fees.
+- **Later.** [The search ended too early, or never](new-fee-search-fails-under-rate-limit.md).
 - **Open.** A reverted transaction has no log, and no standard method lists an account's transactions; that has an expected failure. The fees beyond a failed search are omitted with a warning, and those of a false empty list of logs without one.
 - **Tests.** `message-budget.test.ts`. The former expected failure gave `Budget` two balances and no chain, so nothing could pass it; its replacement restarts a relayer.
   "stops at its daily budget ..." now has an account of its own, since the fees of earlier tests would exhaust its budget before the flood.

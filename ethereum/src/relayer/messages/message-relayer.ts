@@ -50,6 +50,7 @@ export async function runMessageRelayer(
     retryTimeoutMs: RETRY_TIMEOUT_MS,
   });
   const destination = new DestinationGateway(rpc, options.gateway);
+  const history = new SpendingHistory(rpc, destination.address, sender.address);
   const pendingGauge = service.createGauge("pending_messages", "Messages that await delivery.");
   const skippedGauge = service.createGauge(
     "skipped_messages",
@@ -72,7 +73,7 @@ export async function runMessageRelayer(
       Date.now(),
     );
     await budget.restoreBalances(() =>
-      new SpendingHistory(rpc, destination.address, sender.address).listBalances((error) =>
+      history.listBalances((error) =>
         service.logger.warn(
           `--state-directory has no budget, and it may omit fees of the last day: ${describeError(error)}`,
         ),
