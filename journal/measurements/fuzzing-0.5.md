@@ -1,11 +1,12 @@
 # The fuzzers before 0.5.0
 
-All 34 targets ran twice on two shared cores, without a sanitizer: first on the product code of c6fc7c09 with the fix below, and then on that of e03278ee, with the first run's corpus.
+All 34 targets ran twice on two shared cores, without a sanitizer: first on the product code of c6fc7c09 with the fix of `transfer`, and then on that of e03278ee, with the first run's corpus.
 That is 88 million executions in 54 core-minutes, which is short. `validator` has had hardly more than its seeds.
 
 | failure | cause |
 | --- | --- |
 | `transfer`, in its first seconds | [The product](../bugs/new-foreign-entry-in-a-migration.md); fixed before the runs of the table. |
+| `snapshot`, after 1,792 executions of the second run | [The product](../bugs/new-snapshot-sequence-overflows.md); fixed. |
 | `evidence`, at its first input | The target. Since 107ecab1, it counted the set-up of its own chain as the decoder's heap use, so it had not run. CI only compiles the targets. |
 
 `subscription` and `transfer` are new. With the client's check of consecutive heights removed, `subscription` failed after 371 executions. It covers the Rust client after the upgrade; the TypeScript client has no fuzzer.
@@ -40,7 +41,7 @@ That is 88 million executions in 54 core-minutes, which is short. `validator` ha
 | `roster` | 223,719 | 335,628 | 95 |
 | `sentry` | 201,133 | 236,374 | 95 |
 | `sharing` | 230,618 | 515,959 | 85 |
-| `snapshot` | 8,146 | 0 | 15 |
+| `snapshot` | 8,146 | 1,792 | 22 |
 | `subscription` | 183,788 | 39,466 | 259 |
 | `tls` | 47,740 | 108,089 | 82 |
 | `transfer` | 82,756 | 22,526 | 110 |

@@ -104,6 +104,10 @@ impl Snapshot {
         if compute_checksum(anchor, &payload[..payload.len() - remainder.len()]) != *checksum {
             return None;
         }
+        // No history is synced that often, and its next `sequence` could overflow.
+        if sequence > u64::MAX / 2 {
+            return None;
+        }
         let decode_ranges = |bounds: Bounds| {
             bounds.into_iter().map(|(first, last)| (first <= last).then_some(first..=last)).collect()
         };

@@ -332,3 +332,15 @@ fn torn_insertion_among_many_gaps_loses_no_synced_height() {
         expected.into_iter().for_each(|heights| fixture.assert_stored(&history, heights));
     }
 }
+
+#[test]
+fn snapshot_whose_sequence_would_overflow_counts_as_corrupt() {
+    let fixture = Fixture::new();
+    drop(fixture.open_with_synced_heights(1..=20));
+    // The sequence, and three empty collections.
+    let payload = [&u64::MAX.to_le_bytes()[..], &[0; 12]].concat();
+    let checksum = crc32fast::hash(&[fixture.chain.anchor.to_json().as_bytes(), &payload].concat());
+    let content = [&checksum.to_be_bytes()[..], &payload].concat();
+    fs::write(fixture.directory.path().join("synced-0.bin"), content).unwrap();
+    fixture.assert_stored(&fixture.open_history(), 1..=20);
+}
