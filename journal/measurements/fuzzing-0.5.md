@@ -6,7 +6,7 @@ That is 88 million executions in 54 core-minutes, which is short. `validator` ha
 | failure | cause |
 | --- | --- |
 | `transfer`, in its first seconds | [The product](../bugs/new-foreign-entry-in-a-migration.md); fixed before the runs of the table. |
-| `snapshot`, after 1,792 executions of the second run | [The product](../bugs/new-snapshot-sequence-overflows.md); fixed. |
+| `snapshot`, after 1,792 executions of the second run | [The product](../bugs/new-snapshot-sequence-overflows.md); fixed, and 14,053 further executions passed. |
 | `evidence`, at its first input | The target. Since 107ecab1, it counted the set-up of its own chain as the decoder's heap use, so it had not run. CI only compiles the targets. |
 
 `subscription` and `transfer` are new. With the client's check of consecutive heights removed, `subscription` failed after 371 executions. It covers the Rust client after the upgrade; the TypeScript client has no fuzzer.
