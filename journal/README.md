@@ -68,6 +68,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The control pass during a ceremony](design/control-pass.md)
 - [Ceremonies across the seal](design/ceremonies-across-the-seal.md)
 - [Repairing one share](design/share-repair.md)
+- [Recording the repaired members](design/repair-records.md)
 
 ## Identities and keys
 
@@ -105,6 +106,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [A journal commit with one round of syncs](design/one-sync-journal.md)
 - [History store](design/history-store.md)
 - [Sealed segments, and readiness without the archive](design/sealed-segments.md)
+- [A second copy of each recent record](design/duplicate-records.md)
 - [A participation report that a chain can pay on](design/participation-report.md)
 - [How many syncs a journal commit waits for](design/journal-copies.md)
 - [The signing journal](design/signing-journal.md)
@@ -208,6 +210,9 @@ The history of the project's decisions, with the options that failed. The [docum
 - [How often the directed overload tests of 0.4.0 fail on other seeds](measurements/failure-rates-0.4.md)
 - [The figures of 0.4.0 on 24 hosts](measurements/figures-0.4.md)
 - [Where the time goes in 0.5](measurements/where-the-time-goes-0.5.md)
+- [Release check of 0.5.0](measurements/release-check-0.5.md)
+- [The reproductions of bugs 147 to 152 before 0.5.0](measurements/liveness-reproductions-0.5.md)
+- [The fuzzers before 0.5.0](measurements/fuzzing-0.5.md)
 - [How often the directed tests fail on other seeds](measurements/failure-rates-0.5.md)
 
 ## Reviews
@@ -260,9 +265,13 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the transport's and the runtime's speed changes](reviews/0.5-speed-transport.md)
 - [Review of the tests that changed since 68e770c7](reviews/0.5-speed-tests.md)
 - [The loosened checks, restored](reviews/restored-checks-0.5.md)
-- [Promise check of 0.5](reviews/promise-check-0.5.md)
 - [Review of six fixes of the Ethereum connectors](reviews/0.5-connectors.md)
 - [Review of the storage fixes](reviews/0.5-storage-fixes.md)
 - [Review of the repair of a share](reviews/0.5-share-repair.md)
 - [Review of late fixes of upgrades, the margin, repairs and migration](reviews/0.5-membership-fixes.md)
 - [Review of agreement, load control and the changed fault tests](reviews/0.5-load-control.md)
+- [The last loosened checks](reviews/restored-checks-0.5-last.md)
+- [Second reading: the tests of 7228d792~8..c6fc7c09, and 3ce611a6](reviews/0.5-last-tests.md)
+- [Review of the last storage fixes of 0.5](reviews/0.5-last-storage-fixes.md)
+- [The last liveness fixes of 0.5](reviews/0.5-last-liveness-fixes.md)
+- [Review of the last fixes of the Ethereum connectors](reviews/0.5-last-connector-fixes.md)

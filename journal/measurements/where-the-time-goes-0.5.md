@@ -23,7 +23,8 @@ Each was written before its cluster started.
 16. **Do 400 members keep every promise if a third of the hosts lose power during a handoff, and if a region is partitioned?** Only separate machines lose unsynced writes and connections together. One deployment before the last fixes, and one after.
 17. **Why did 31 leavers of that run not retire within 60 s?** The same run, traced, with each leaver's state and the time of the seal.
 18. **Do the repair records and the last changes of timeouts keep the fault scenarios passing at 400, and do joiners that no longer abstain shorten a return?** Seven deployments. The four scenarios whose causes are unchanged do not run.
-19. **Do those changes affect the main job?** Three deployments, each alternating with 0.4.0.
+19. **Do those changes affect the main job?** Two deployments, each alternating with 0.4.0.
+20. **Do the repair records cause the late heights of 133 wipes in a handoff?** Three deployments, each with the builds before and after them.
 
 ## Method
 
@@ -145,5 +146,18 @@ and `wiped-disks` 602. Their last shares after 133 wipes took 24 and 25 s, and t
 With the [repair of shares](../design/share-repair.md) (0b8be91b, before its bound), 133 disks were wiped in a handoff, and 133 others late in the next epoch. Every verdict passed: the last share took 26 s, and the worst height 1,250 ms. With the bound (983f4876) they passed too, but barely: 37 s, and a window with a p99 of 2,000 ms. `wiped-disks` then had 1,275 ms and 20 s.
 In the harsher scenario, the last share now took 35 s. But its first height after the 60 s outage took 14.7 s, 8 of them in the Sign step on half-idle hosts, which is untraced. A handoff then opened during the drain and carried over,
 and the backlog ended after 28 s instead of 14. The wipes delayed heights by up to 4.4 s.
+
+### On 6b6c0996
+
+That has the repair records and the last changes of timeouts. Each scenario ran once.
+
+| result | scenarios, with the worst window's p99 in ms |
+| --- | --- |
+| passed | `bad-partials` 325, `baseline` 177, `below-quorum` 280, `cheating-dealers` 754, `collector-kills` 242, `complaint-storm` 401, `dishonest-handoff` 1,005, `disk-faults` 581, `forks` 688, `handoff-crash-points` 710, `handoff-kills` 457, `partitions` 390, `power-loss` 136, `relay-restarts` 808, `rolled-back-disks` 489, `targeted-pauses` 1,447, `wiped-disks` 695 |
+| failed P8 | `exact-quorum` 1,082, whose genesis took 89 s; `absence-and-disk-loss`, which also failed P6 with 3,073. They shared a host that lost 37 to 54% in each peak of the latter |
+| not run | `absent-members`, `false-accusers`, `turnover` and `oversized-chunks`, whose causes are unchanged |
+
+The last shares after 133 wipes took 19 and 28 s, and the first height after a restart of all 2.3 and 2.8 s. In the harsher scenario, the first heights after the outages took 7.3 and 10.3 s, and one window failed P6 with 2,334.
+The 133 wipes in a handoff failed P6 with 2,849, and their last share took 37 s.
 
 **Mistakes in the method.** Two fetches exceeded their share of the limit, and lost records. The first series of scenarios, on 68e770c7, therefore has only the validators' traces.
