@@ -12,7 +12,7 @@ That ends after `pipeline_depth` more heights. After a restart it lasts for the 
 
 **Fix.**
 
-- The start that erases the `first-start.json` of new keys does not abstain. An earlier process would have erased it. A read-only file proves nothing, so that start still abstains.
+- A joiner's start that erases the `first-start.json` of new keys does not abstain. An earlier process would have erased it. A read-only file proves nothing, so that start still abstains.
 - Once the head of the log is settled (S15), no earlier process can have voted in an epoch that this head does not seal. Those heights are released, also in the journal. That covers a first process that ended before its recovery.
 
 The recovery and the readiness are unchanged, so neither rule affects P1.
@@ -21,6 +21,8 @@ The recovery and the readiness are unchanged, so neither rule affects P1.
 
 **Rejected.** Inferring a first start from the floor 0 without other secrets: a wiped member gets that floor back from its list of erased secrets.
 
-**Cost.** An operator who restores a writable copy of `first-start.json` beside an empty disk can get evidence of a double vote against that member. One more journal write after some starts without a journal.
+**Cost.** An operator who, against the manual, restores a joiner's writable `first-start.json` beside an empty disk can get evidence of a double vote against that member. One more journal write after some starts without a journal.
+
+**A regression.** The first version exempted founders too, and missed that the manual restores that file on [provisioned hosts](restored-host-votes-twice.md).
 
 **Tests.** `first_starts.rs`.

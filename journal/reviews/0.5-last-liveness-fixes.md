@@ -14,7 +14,7 @@ One of four members votes at a forked height, loses its disk, starts at once, an
 | Also an intact `first-start.json.tmp`, as a power loss during the erasure leaves it | None, in 1 run |
 | **`hosts/ADDRESS` of `provision`, as deployment.md said** | **In 4 of 4 runs.** Before: 0 of 2. Without that copy's `first-start.json`: 0 of 2 |
 
-**The find.** That copy has a writable `first-start.json` of new keys, so the member takes its start for the first. It affects only test networks. The copy must omit the file.
+**The find.** That copy has a writable `first-start.json` of new keys, so the member takes its start for the first. It affects only test networks. It is [fixed](../bugs/restored-host-votes-twice.md).
 
 By reading only: systemd, the package and Docker erase the one writable file, and the erasure is synced before the state machine exists. `migrate` does not copy it, `keygen --reuse-keys` claims no new keys for used ones, and `provision` refuses a used directory.
 The release of unsealed epochs is sound: a decided seal has another voter among the `q` members that answer, and that one keeps the head from settling below it.

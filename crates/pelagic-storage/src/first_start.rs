@@ -76,12 +76,18 @@ impl FirstStart {
         identity_path.with_file_name(FILE_NAME)
     }
 
-    /// Durably writes the file beside `identity_path`, after erasing an earlier one.
-    pub fn write_to(&self, identity_path: &Path) -> Result<(), FileError> {
+    /// Durably erases the file beside `identity_path`, if it exists.
+    pub fn erase_from(identity_path: &Path) -> Result<(), FileError> {
         let path = Self::locate_file(identity_path);
         if path_exists(&path)? {
             erase_file(&Disk::REAL, &path)?;
         }
+        Ok(())
+    }
+
+    /// Durably writes the file beside `identity_path`, after erasing an earlier one.
+    pub fn write_to(&self, identity_path: &Path) -> Result<(), FileError> {
+        Self::erase_from(identity_path)?;
         let file = FirstStartFile {
             version: VERSION,
             transport_key: self.transport_key,
@@ -91,7 +97,7 @@ impl FirstStart {
         };
         let mut content = Zeroizing::new(Vec::with_capacity(512));
         serde_json::to_writer(&mut *content, &file).expect("strings and integers serialize");
-        create_secret_file(&path, &content)
+        create_secret_file(&Self::locate_file(identity_path), &content)
     }
 
     /// Returns `None` if there is no file beside `identity_path`, as after the first start. It first completes an erasure

@@ -116,9 +116,14 @@ pub async fn run_supervisor(
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
     let state = SavedState::load(&deployment)?;
+    let anchor = read_optional_json(&deployment.get_directory().join(ANCHOR_FILE))?;
+    // A new copy of the directory on a running chain replaces a lost disk, from which any joiner may have voted (S17).
+    if anchor.is_some() && !SavedState::exists(deployment.get_directory()) {
+        deployment.erase_joiner_first_starts()?;
+    }
     let mut supervisor = Supervisor {
         feeder: Feeder::new(state.chain.clone()),
-        anchor: read_optional_json(&deployment.get_directory().join(ANCHOR_FILE))?,
+        anchor,
         deployment,
         chain_mode,
         events,

@@ -29,6 +29,11 @@ pub(super) struct SavedState {
 }
 
 impl SavedState {
+    /// Returns whether a supervisor has run in `directory`.
+    pub(super) fn exists(directory: &Path) -> bool {
+        directory.join(STATE_FILE).exists()
+    }
+
     pub(super) fn load(deployment: &Deployment) -> Result<Self> {
         let path = deployment.get_directory().join(STATE_FILE);
         let state = read_optional_json(&path)?.unwrap_or_else(|| Self {

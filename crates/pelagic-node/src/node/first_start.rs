@@ -7,7 +7,7 @@ use pelagic_storage::first_start::FirstStart;
 use super::local_state::LocalState;
 use crate::{NodeConfig, NodeError};
 
-/// Moves the secrets of `first-start.json` into the data directory. Returns whether no process has run with these keys:
+/// Moves the secrets of `first-start.json` into the data directory. Returns whether this is a joiner's first process:
 /// an earlier one would have erased the file, unless that is read-only.
 pub(super) fn import_first_start(
     config: &NodeConfig,
@@ -33,7 +33,8 @@ pub(super) fn import_first_start(
     }
     let mut is_first_start = false;
     local.directory.import_file(&FirstStart::locate_file(&config.identity_file), |is_erasable| {
-        is_first_start = is_erasable && first_start.has_new_keys;
+        // A founder needs no exemption from S17, since nobody abstains while the genesis log is open.
+        is_first_start = is_erasable && first_start.has_new_keys && launch_key.is_none();
         // The list of erased secrets keeps a read-only file from giving its floor to a later data directory.
         let has_floor = first_start.has_new_keys || launch_key.is_some();
         let floor = has_floor.then_some((SecretName::Floor(Default::default()), &first_start.floor));

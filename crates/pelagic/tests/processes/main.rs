@@ -31,6 +31,7 @@ mod relays;
 mod relocation;
 mod relocation_search;
 mod resizing;
+mod restored_hosts;
 mod revived_shares;
 mod share_repairs;
 mod shares;
