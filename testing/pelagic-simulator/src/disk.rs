@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fastrand::Rng;
-use pelagic_certificate::FinalCertificate;
+use pelagic_certificate::{Certificate, FinalCertificate};
 use pelagic_protocol::SecretName;
 use pelagic_protocol::types::identifiers::CeremonyId;
 use pelagic_protocol::types::identifiers::ControlLogId;
@@ -68,6 +68,8 @@ pub(crate) struct Contents {
     journal_undo: Option<(usize, Vec<Vec<u8>>)>,
     /// The heights whose synced record, in the history or the journal, has become corrupt.
     corrupt_heights: BTreeSet<u64>,
+    /// The unsynced records that a crash of the real stores has dropped. The real history may still have their duplicates.
+    dropped_records: BTreeSet<Arc<[u8]>>,
     real_stores: RealStoresSlot,
 }
 
@@ -96,8 +98,8 @@ impl Contents {
     }
 
     pub fn insert_history(&mut self, certificates: &[FinalCertificate]) {
-        self.mirror_insertion(certificates);
-        for certificate in certificates {
+        let variants = self.mirror_insertion(certificates);
+        for certificate in variants.iter().chain(certificates.iter().map(|certificate| &**certificate)) {
             self.history.entry(certificate.body.height).or_insert_with(|| {
                 self.unsynced_heights.insert(certificate.body.height);
                 certificate.encode().into()
@@ -394,6 +396,10 @@ impl Store for Disk {
         );
         contents.compare_history(from_height, &records);
         Ok(records)
+    }
+
+    fn list_lost_variants(&self, certificates: &[Certificate]) -> io::Result<Vec<Certificate>> {
+        Ok(self.lock_contents().list_lost_variants(certificates))
     }
 }
 

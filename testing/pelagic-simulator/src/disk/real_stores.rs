@@ -116,9 +116,9 @@ impl Contents {
         }
     }
 
-    /// It precedes the insertion into the contents.
-    pub(super) fn mirror_insertion(&mut self, certificates: &[FinalCertificate]) {
-        let Some(history) = self.get_real_history() else { return };
+    /// It precedes the insertion into the contents. Returns the variants that the real history has stored instead.
+    pub(super) fn mirror_insertion(&mut self, certificates: &[FinalCertificate]) -> Vec<Certificate> {
+        let Some(history) = self.get_real_history() else { return Vec::new() };
         let is_damaged = |height| !self.history.contains_key(&height) && history.find_range(height).is_some();
         // The real history still has the record that a fault has removed, and would not take another variant of it.
         if certificates.iter().any(|certificate| is_damaged(certificate.body.height)) {
@@ -126,7 +126,26 @@ impl Contents {
             let seed = self.real_stores.0.take().expect("the disk has real stores").rng.u64(..);
             self.attach_real_stores(Some(&anchor), seed);
         }
+        let variants = certificates
+            .iter()
+            .flat_map(|certificate| self.list_lost_variants(std::slice::from_ref(&**certificate)))
+            .collect();
         expect_success(self.get_real_history().expect("the disk has real stores").insert(certificates));
+        variants
+    }
+
+    /// See [`Store::list_lost_variants`]. Each must be a record that a crash has dropped from this disk.
+    pub(super) fn list_lost_variants(&self, certificates: &[Certificate]) -> Vec<Certificate> {
+        let Some(stores) = &self.real_stores.0 else { return Vec::new() };
+        let variants = expect_success(stores.directory.list_lost_variants(certificates));
+        for variant in &variants {
+            assert!(
+                self.dropped_records.contains(&variant.encode()[..]),
+                "storage: the real history restores a variant of height {} that no crash has dropped",
+                variant.body.height
+            );
+        }
+        variants
     }
 
     /// Checks `expected`, which the contents have returned for the intact blob `name`.
@@ -177,13 +196,14 @@ impl Contents {
             self.blob_order.insert(0, name.into());
         }
         let unsynced_heights = std::mem::take(&mut self.unsynced_heights);
-        self.history.retain(|&height, _| {
+        self.history.retain(|&height, record| {
             let is_kept =
                 stores.directory.get_history().is_some_and(|history| history.find_range(height).is_some());
             assert!(
                 is_kept || unsynced_heights.contains(&height),
                 "storage: height {height} is lost after a crash"
             );
+            self.dropped_records.extend((!is_kept).then(|| record.clone()));
             is_kept
         });
         self.real_stores.0 = Some(stores);
@@ -285,6 +305,26 @@ mod tests {
             lost_count += usize::from(contents.history.is_empty());
         }
         assert!(lost_count > 0, "no crash has preceded the sync");
+    }
+
+    /// The faults of the `disk-losses` seed 9100295: a power loss drops a record but not its duplicate, and the node then
+    /// stores another variant.
+    #[test]
+    fn contents_follow_a_history_that_restores_the_variant_of_a_dropped_record() {
+        let (chain, mut restored_count) = (TestChain::new(1, 4), 0);
+        let (dropped, offered) = ([chain.sign_variant(1)], [chain.sign_height(1)]);
+        for seed in 0..300 {
+            let mut contents = Contents::default();
+            contents.attach_real_stores(Some(&chain.anchor), seed);
+            contents.insert_history(&dropped);
+            contents.crash_real_stores();
+            let is_dropped = contents.history.is_empty();
+            contents.insert_history(&offered);
+            let record = contents.history[&1].to_vec();
+            restored_count += usize::from(is_dropped && record == dropped[0].encode());
+            contents.compare_history(1, &[record]);
+        }
+        assert!(restored_count > 0, "no duplicate has outlasted its record");
     }
 
     /// The faults of the `disk-losses` seeds 4115291 and 4119211: a kill during the write, and then a power loss.
