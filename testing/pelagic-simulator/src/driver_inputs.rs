@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelagic_protocol::{Bytes, Input, State, StatusReport};
 
 use crate::checker::ControlLog;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, trace};
 use crate::parameters::{choose_item, draw_duration};
 use crate::scheduler::{ProcessEvent, Scheduler};
 
@@ -42,10 +42,9 @@ pub(crate) fn schedule_driver_inputs(
     for (name, start, end) in conditions {
         if scheduler.draw_fault(cluster.parameters, INPUT_PROBABILITY) {
             cluster.increment_counter(name);
-            inputs.extend([
-                (Duration::ZERO, start),
-                (draw_duration(&mut scheduler.rng, MAX_CONDITION_DURATION), end),
-            ]);
+            let duration = draw_duration(&mut scheduler.rng, MAX_CONDITION_DURATION);
+            trace!(cluster, "node {index} has {name} for {duration:?}");
+            inputs.extend([(Duration::ZERO, start), (duration, end)]);
         }
     }
     for (name, input) in
