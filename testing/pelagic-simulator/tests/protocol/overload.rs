@@ -251,6 +251,37 @@ fn handoffs_after_a_restart_on_processors_at_75_percent_keep_finality_within_its
     }
 }
 
+/// Four of exactly `q` members share a lossy link that certification fills to 60%, and that then gains
+/// `added_bits_per_second`. A ceremony is always due.
+fn assert_timely_ceremonies_on_a_shared_link(seed: u64, added_bits_per_second: u64) {
+    let mut parameters = Parameters {
+        epoch_length: 96,
+        phase_window_ms: 1500,
+        max_latency: Duration::from_millis(20),
+        ..Parameters::new_with_hardware(seed, 16)
+    };
+    let hardware = parameters.get_hardware();
+    (hardware.host_count, hardware.loss_probability) = (4, 0.02);
+    let mut simulation = start_chain(parameters);
+    [1, 3, 5, 10, 13].into_iter().for_each(|index| simulation.crash_node(index));
+    simulation.execute_steps(&[Step::AwaitHeights(6), Step::LimitCapacity(Resource::OneLink, 0.6)]);
+    let link = simulation.parameters.get_hardware().host_links.get_mut(&0).expect("host 0 has a limit");
+    link.bits_per_second += added_bits_per_second;
+    assert_timely_rounds(&mut simulation, 144);
+}
+
+#[test]
+fn ceremonies_are_timely_on_a_shared_link_with_500_kilobits_to_spare_per_member() {
+    assert_timely_ceremonies_on_a_shared_link(0, 4 * 500_000);
+}
+
+/// Expected to fail: "The slowest links" in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "P6: ")]
+fn ceremonies_are_timely_on_a_shared_link_at_60_percent() {
+    (0..SEARCHED_SEED_COUNT).for_each(|seed| assert_timely_ceremonies_on_a_shared_link(seed, 0));
+}
+
 /// Certification leaves about 4 kB/s of each link, and a ceremony is always due.
 fn assert_drains_on_the_slowest_links(limit: Duration) {
     let parameters =
