@@ -214,6 +214,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The reproductions of bugs 147 to 152 before 0.5.0](measurements/liveness-reproductions-0.5.md)
 - [The fuzzers before 0.5.0](measurements/fuzzing-0.5.md)
 - [How often the directed tests fail on other seeds](measurements/failure-rates-0.5.md)
+- [The seed search before 0.5.0](measurements/seed-search-0.5.md)
 
 ## Reviews
 
