@@ -99,15 +99,25 @@ impl DuplicateFile {
             self.next_filled_height.store(last + 1, Ordering::Relaxed);
         }
         let entries = digests.read_entries(first, (first..=last).count())?;
-        let slots = (first..=last).zip(self.read_slots(first..=last)?).zip(entries);
-        let empty_heights = slots.filter_map(|((height, slot), entry)| {
+        let slots = self.read_slots(first..=last)?;
+        let empty_heights = (first..=last).zip(&slots).zip(entries).filter_map(|((height, slot), entry)| {
             let is_intact =
-                get_slot_content(&slot).is_some_and(|bytes| compute_digest(height, bytes) == entry);
+                get_slot_content(slot).is_some_and(|bytes| compute_digest(height, bytes) == entry);
             (!is_intact).then_some(height..=height)
         });
         let heights = &empty_heights.collect() & contents.index.read().get_stored();
-        (contents.records.read_certificates(&heights)?.into_iter())
-            .try_for_each(|(height, certificate)| self.write_duplicates(contents, height, &[certificate]))
+        let mut replacements = Vec::new();
+        for (height, record) in contents.records.read_certificates(&heights)? {
+            match get_slot_content(&slots[(height - first) as usize]) {
+                None => self.write_duplicates(contents, height, &[record])?,
+                // Without a digest, the corrupt copy may be the record.
+                Some(duplicate) if duplicate != record => replacements.extend(Certificate::decode(&record)),
+                Some(_) => {}
+            }
+        }
+        digests.select_confirmed(replacements)?.into_iter().try_for_each(|certificate| {
+            self.write_duplicates(contents, certificate.body.height, &[certificate.encode()])
+        })
     }
 
     /// Frees the blocks of the heights that are no longer recent.

@@ -176,3 +176,22 @@ fn torn_duplicate_is_written_again_after_a_start() {
         assert_served_variant(&history, &chain);
     }
 }
+
+/// Without the digest, only the signatures tell which of the two copies is corrupt.
+#[test]
+fn record_with_an_undetected_corruption_does_not_replace_its_duplicate() {
+    const CRC_32_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+    create_history(directory.path(), &chain);
+    let size = chain.sign_height(50).encode().len();
+    let path = directory.path().join(format!("certificates-v1-{size}.bin"));
+    let mut records = fs::read(&path).unwrap();
+    records[49 * (size + 4) + 100..].iter_mut().zip(CRC_32_POLYNOMIAL).for_each(|(byte, mask)| *byte ^= mask);
+    fs::write(path, records).unwrap();
+    fs::remove_file(directory.path().join("digests-v1.bin")).unwrap();
+    let history = History::open(&directory, &chain.anchor).unwrap();
+    history.reread_missing_records().unwrap();
+    assert_eq!(history.read_certificate(50).unwrap(), None);
+    history.insert(&[chain.sign_height(50)]).unwrap();
+    assert_served_variant(&history, &chain);
+}
