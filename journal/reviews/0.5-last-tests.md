@@ -16,3 +16,24 @@ By reading, unless stated. No fix was removed to see its test fail.
 | 02cf78e4 | `migration_carries_on_…` | Stricter: five files for one. |
 | 5268a942, 64763066, 3dc245ba, 224d765a | Five expected failures | New. Each expects the message of its last assertion, so a failed set-up does not pass for it. The search of 224d765a has a passing control. |
 | 3ce611a6 | `receiver_without_the_roster_…` | New. It requires a fresh key of every receiver, for a joiner and a member. The changes to the unit tests of `repairs.rs` are formatting. |
+
+## Second reading: the restored checks, and the last changed tests
+
+By a model that wrote none of them, and by reading only. No check became weaker than its purpose allows.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 8c7fa6c0 | The fuzz target `evidence` | The old check was wrong: it counted the allocations of its own fixture as those of the first decoding. The limit and the assertion are unchanged. The other targets are new. |
+| 46010cea | The testbed's forks and P1 | As strict. With the default of two sides, the feed and the set of submitted blocks are the same. With three, the checker accepts exactly the three that are fed. |
+| 46010cea | The census, and `random-faults.toml` | Stricter: each listed height must be in the raw files, 20% of the heights fork instead of 2%, and every server has a stream. That stream is not timed. |
+| 0acbdb44 | `filters.test.ts` | As strict: a helper was extracted. The new `todo` test accepts any failure, also one of its set-up. |
+| 0acbdb44, 76342268 | Five expected failures in Rust | New. Each expects the message of its last assertion. The quorum now needs the slow disk, with the same limit. The relay's test shows only that a second relay lags, so a fix for real snapshots need not make it pass. |
+| aa3b83ec | Two drains at 50%, two bursts and the carry-over | As strict: the same seeds, loads and limits, in shared functions. |
+| aa3b83ec | `reconnections_repeat_only_…` | Stricter: requested copies count, and over 6 connections must stall in every seed instead of one. |
+| aa3b83ec | Seven expected failures | New. Those that search seeds pass at the first late one, so they would not show that more seeds fail. |
+| dbb1df5d | `check-mutations`, and the attacks | Stricter. Each directed test stays beside its search. `overload` and `EquivocatingDealings` draw and send as before, and no seed changes its attack. |
+| c2b09b33 | `helpers_that_forge_or_withhold_…` | Stricter: both old cases, since `confirms_record` has no effect on a forger, and one more. |
+| c2b09b33 | `repair_record_needs_no_wrapping_key_…` | Stricter: one more assertion. The expected failure of a return is new. |
+| b08f3a7d | `dishonest_member_is_proved_offline` | As strict. The proof in UTF-8 with a byte order mark moved to `unbound.json`, which must verify too. Plain UTF-8 remains in the test's last step. |
+| b08f3a7d | `verify_reads_every_form_…` | Stricter: one more form. |
+| 331fe67b | The mutation `an unreadable last block is written in part` | As strict. It accepts a second call site, but now requires `EIO`, and the tests must still pass without the mutation. It no longer shows that the tests reach that write at an open. |
