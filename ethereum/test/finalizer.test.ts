@@ -1,5 +1,6 @@
 /** The Engine API proxy before a mock node that applies every update, so that each wrong one shows. */
 import assert from "node:assert/strict";
+import { open } from "node:fs/promises";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
@@ -13,7 +14,7 @@ import { sendJson, startServer } from "../../clients/test-support/mock-server.ts
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { Endpoint } from "../src/endpoint.ts";
 import { CertifiedBlocks } from "../src/engine/certified-blocks.ts";
-import { EngineClient, type ForkChoice } from "../src/engine/engine-client.ts";
+import { ENGINE_TIMEOUT_MS, EngineClient, type ForkChoice } from "../src/engine/engine-client.ts";
 import { Finalizer } from "../src/engine/finalizer.ts";
 import { EngineProxy } from "../src/engine/proxy.ts";
 import { TOKEN_LIFETIME_MS } from "../src/engine/update-channel.ts";
@@ -437,6 +438,37 @@ test("does not wait for an update to which another process has received the answ
   assert.equal(node.tags.latest, getHash(5));
 });
 
+test("lets no update overtake one of another process after it has sent an update itself", {
+  todo: "expected to fail: a process reads the file only until its first update",
+}, async (context) => {
+  const { node, provider, client, startProxy } = await createFixture(context, 3);
+  await client.setHead(getHash(4));
+  const standby = await startProxy();
+  const deliverUpdate = withholdUpdate(provider, breakConnection);
+  await assert.rejects(standby.client.setHead(getHash(5)));
+  await client.setHead(getHash(6)).catch(() => undefined);
+  await deliverUpdate();
+  const heads = node.updates.map(({ headBlockHash }) => headBlockHash);
+  assert.deepEqual(heads, heads.toSorted());
+});
+
+test("lets no update overtake one of an earlier process if another node shares the file", {
+  todo: "expected to fail: the process of the other node erases the record",
+}, async (context) => {
+  const directory = createTemporaryDirectory(context);
+  const { node, provider, startProxy } = await createFixture(context, 3);
+  // Nodes with one secret and origin have one file name.
+  const otherProxy = await (await createFixture(context, 3)).startProxy(directory);
+  await otherProxy.client.setHead(getHash(4));
+  const deliverUpdate = withholdUpdate(provider, breakConnection);
+  await assert.rejects((await startProxy(directory)).client.setHead(getHash(4)));
+  await otherProxy.client.setHead(getHash(5));
+  await (await startProxy(directory)).client.setHead(getHash(5)).catch(() => undefined);
+  await deliverUpdate();
+  const heads = node.updates.map(({ headBlockHash }) => headBlockHash);
+  assert.deepEqual(heads, heads.toSorted());
+});
+
 test("does not repeat the expired update of an earlier process", async (context) => {
   const { node, provider, client, startProxy } = await createFixture(context, 3);
   withholdUpdate(provider, breakConnection);
@@ -473,6 +505,18 @@ test("passes on updates, and warns, if the state directory is unusable", async (
   await (await startProxy(writeTemporaryFile(context, ""))).client.setHead(getHash(4));
   assert.equal(node.tags.latest, getHash(4));
   assert.match(String(warnings), /--state-directory: EEXIST/);
+});
+
+test("passes on an update within the Engine API's timeout while the state directory's disk stalls", {
+  todo: "expected to fail: each update waits for its sync",
+}, async (context) => {
+  const { node, client } = await createFixture(context, 3);
+  const handle = await open(writeTemporaryFile(context, ""));
+  await handle.close();
+  const stall = setTimeout(ENGINE_TIMEOUT_MS).then(() => node.tags.latest);
+  context.mock.method(Object.getPrototypeOf(handle), "sync", () => stall);
+  await client.setHead(getHash(4)).catch(() => undefined);
+  assert.equal(await stall, getHash(4));
 });
 
 /** Refuses each token that is over 60 s old by a clock that is ahead by `offsetMs`. */

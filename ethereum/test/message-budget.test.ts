@@ -165,6 +165,30 @@ test("completes a search whose receipts exceed the endpoint's quota", async (con
   assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
 });
 
+test("completes a search whose ranges of logs exceed the endpoint's quota", {
+  todo: "expected to fail: each search reads the logs from the head again",
+}, async (context) => {
+  const { provider, deliverMessage, restoreFloor } = await createFixture(context);
+  await deliverMessage();
+  await client.mine({ blocks: 80 });
+  const rangeCount = Math.ceil((Number((await client.getBlock()).number) + 1) / 10);
+  const refuseRange = createErrorReply(-32600, "the block range exceeds 10");
+  const renewQuota = (): void => {
+    let remainingCount = Math.ceil(rangeCount / 2) + 2;
+    provider.behavior = (exchange) => {
+      if (exchange.request.method === "eth_getLogs") {
+        if (countBlocks(exchange.request) > 10) return refuseRange(exchange);
+        remainingCount--;
+      }
+      return (remainingCount < 0 ? FAULTS.rateLimit : forwardRequest)(exchange);
+    };
+  };
+  renewQuota();
+  await restoreFloor().catch(() => undefined);
+  renewQuota();
+  assert.equal(await restoreFloor(), (BALANCE * 80n) / 100n);
+});
+
 test("counts the time of interrupted searches toward the timeout, and not that of an outage", async (context) => {
   const { provider, history, deliverMessage } = await createFixture(context);
   await deliverMessage();

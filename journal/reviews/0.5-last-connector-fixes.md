@@ -29,5 +29,21 @@ Each run used four validators and the unchanged programs, with anvil or Ethereum
 ## Not tried
 
 - An update whose headers reach the node while its body is over 15 s late. A node that checks the token first may still apply it.
-- A stalled disk under the state directory. Each update waits for its sync, without a timeout.
-- Two nodes with the same secret and origin, whose processes share a directory and thus a file.
+
+## Second review, of the fixes above
+
+By another reviewer, with the same setup. It changed no program.
+
+| Fix | Tried | Verdict |
+| --- | --- | --- |
+| A successor that starts before the crash | Three standbys, and three crashes during updates that arrive 0, 6 and 18 s late | Holds |
+| | A return to a process that has sent updates, and two nodes with one file | [Both move `finalized` back](../bugs/new-update-in-shared-state-directory.md). Open, and no regressions |
+| The stored update | `fsync` blocks for 5 and 25 s | [The head stops as long](../bugs/new-stalled-disk-stops-head.md). Open, and a cost of storing updates |
+| `--confirmations` | The seven error replies again. "invalid block number" for 3 s from a node that has the tag | Holds. The brief error did not replace the tag |
+| The search for fees | Refused logs and a null receipt again | Holds: the balance stays at 78% |
+| | A limit of 10 blocks per request, and a quota | [Messages wait over 2 minutes](../bugs/new-fee-search-repeats-its-ranges.md). Open |
+
+The changed tests are as strict as before. No assertion, limit or workload was removed or changed: the one replaced line adds `history` to a fixture's result, and `messages.test.ts` gains an assertion.
+Each of the eight new ordinary tests fails without its fix. "... that another process has sent since its start" also fails if a standby erases the inherited record.
+
+Not tried: a read error of the file during the wait for an inherited update. By the code, it counts as an empty file, and ends that wait.
