@@ -202,7 +202,7 @@ impl Run {
                     .map(|cause| usize::from(cause.dealer))
                     .eq([SUBJECT; 2])
             }
-            Behavior::EquivocatingDealings => {
+            Behavior::EquivocatingDealings | Behavior::AlternatingDealings => {
                 is_unblamed
                     && self.has_conflict(|message| {
                         get_contribution(message).and_then(|sent| Some((sent.ceremony, sent.dealing?)))
