@@ -19,6 +19,7 @@ After the epoch's end, region 2 was partitioned for 30 s, and then region 1 for 
 | --- | --- | --- | --- | --- |
 | c6fc7c09, 520 heights | 210 / 444 / 1,540 | 60 s | 4.3; 2.1; 3.5 s | P1 to P8 pass. **`run` fails:** 31 of 40 leavers had not retired after 60 s. |
 | the same, traced | 257 / 537 / 1,326 | 64 s | 5.0; 2.9; 4.6 s | the same |
+| 888cfb8b, 2,000 heights | 213 / 314 / 634 | 116 s | 4.9; 1.4; 3.4 s | All pass. The report existed, and the leavers had retired, within 24 s. |
 
 **The leavers.** My first guess, the partition, was wrong. With 520 heights for 400 members, 73% are witnesses, and the power cut erased the counts of a third of those. So `2 f + 1` tallies could not exist.
 A witness then refuses a seal without a report for half an epoch (G4), and a leaver keeps sending its tally (M6). The trace has the seal 130 s after the epoch's end, which is that timeout. The nine leavers without a tally retired after 8 s.

@@ -97,6 +97,17 @@ What did change is that the registrations take 30 s instead of 18, and the deali
 
 **What stands in the way.** Beside a host with 57 to 60% stolen, p99 was 590 to 660 ms in windows without a fault or a ceremony's downloads. A handoff needs about 108 core-s on each host, half of it in the tunnel and the kernel, and only `q` members can do that work.
 
+### On 888cfb8b
+
+Two deployments alternated it with 0.4.0. All six runs passed every verdict.
+
+| deployment | 888cfb8b | most stolen in the handoff, % | handoff, s | 0.4.0 | most stolen, % | handoff, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 378 / 502 / 619; 373 / 498 / 625 | 13; 23 | 69; 69 | 377 / 468 / 577 | 22 | 74 |
+| 2 | 382 / 572 / 675 | 20 | 74 | 395 / 559 / 730; 379 / 523 / 620 | 21; 17 | 75; 75 |
+
+These three runs meet the target of 676, but **so does 0.4.0, with a lower p99 on the same hosts.** The hosts were calmer than before, and no change since the earlier runs aimed at this job. So they show no gain.
+
 ## Other rows
 
 One run each, on hosts of 8 cores. For the four untraced runs of 312f78d4 that [Performance](../../docs/performance.md#on-24-hosts) lists, only the clients' records were fetched, so P4, `run` and the stolen time are unknown.
