@@ -12,6 +12,7 @@ The model build of f95246f5 with b8a24bb3 ran new seeds of four kinds: mixed, `-
 | 9201411 | overload | a backlog of 20 has 4 after 120 s | "The slowest links": 16 members, four per link at 75%, no loss, after a restart of all. The latency peaks at 30 s, and ends at 2 to 4 s, beside ceremonies and a change of leader every 1.5 s. |
 | 9019842 | mixed | a backlog of 21 has 4 after 120 s | The same, after a restart of five members. The latency peaks at 11 s, and ends at 2 to 5 s. |
 | 9018312 | mixed | P6: 74 of 1,429 heights | "The slowest links": 3 of 4 members on processors at 75%. Heights take up to 3.8 s, mostly at the start of an epoch or of its handoff. |
+| 9303657 | resize | P6: 76 of 1,148 heights | The same, with 7 of 10 members. Heights take up to 3.9 s, often the first of an epoch. The seed draws the `overload` attack, which resizes nothing. |
 | 9011767 | mixed | P6: 76 of 3,032 heights | "The slowest links", in a new form: [a shared link](#a-shared-link), with 0.2% loss. Heights take up to 4.4 s. |
 | 9201689 | overload | P6: 76 of 3,834 heights | The same, with 2% loss. After the drain, heights take up to 3.2 s. |
 
