@@ -37,3 +37,17 @@ By a model that wrote none of them, and by reading only. No check became weaker 
 | b08f3a7d | `dishonest_member_is_proved_offline` | As strict. The proof in UTF-8 with a byte order mark moved to `unbound.json`, which must verify too. Plain UTF-8 remains in the test's last step. |
 | b08f3a7d | `verify_reads_every_form_…` | Stricter: one more form. |
 | 331fe67b | The mutation `an unreadable last block is written in part` | As strict. It accepts a second call site, but now requires `EIO`, and the tests must still pass without the mutation. It no longer shows that the tests reach that write at an open. |
+
+## Second reading: the last two fixes, and the seed search
+
+By a model that wrote none of them. It found no bug. The fixes ran on processes, with four validators and 60 heights per epoch.
+
+| commit | question | verdict |
+| --- | --- | --- |
+| 1dd0c9b0 | Does `host` erase a joiner's file on a first start, or after a crash? | No. It syncs `state.json` before it writes `anchor.json`. Every joiner kept its file through 240 kills in 4 runs, and on a host that started after the genesis. An operator who adds `anchor.json` before a first start does cause the erasure; step 3 of deployment.md does not do that. |
+| 1dd0c9b0 | Does a joiner lose anything without the file? | Not in 9 runs: each was seated in its planned epoch, also with exactly a quorum, and when no joiner had the file. The histories had at most 240 heights, so the catch-up was short. |
+| 1dd0c9b0 | Does a restored member vote twice? | A joiner whose host is also killed 12 times while it starts: in 0 of 3 runs, and in 3 of 3 before. A founder: in 0 of 4. In 90 further kills, `state.json` never preceded the erasure. |
+| 0a68a751 | Does a relay serve another variant? | Not in 13 cases of damaged duplicates, digests and records, nor in 201 random power losses. The build before it fails the case of a forged CRC-32 without digests. |
+| 76bfa8de | The simulator's `storage` check | As strict as H9 allows; the old check was wrong. Reads are still compared exactly, and the only new outcome is a byte-exact record that a crash dropped from that disk. As before, it would not notice a history that ignores its duplicates. Seed 9100295 passes. |
+| 50eb720d | `has_symptom` | As strict, but it **adds no coverage**, despite its title. `list_behaviors` omits `AlternatingDealings`, so no test reaches that arm, which would not tell it from `EquivocatingDealings` either. Only a simulator attack runs that dealer. |
+| e750e6d6 | Seed 9102635 | Right. In the model build's trace, the same file is written again five times, each 40 to 50 ms after a new pending roster. `start_resubmission` is the only source of a growing list, and runs once. The simulator's input is still wrong, so a later search can fail like this again. |
