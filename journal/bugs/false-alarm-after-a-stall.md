@@ -35,7 +35,10 @@ the notices. But a false alarm had ended the width of that position, so seven co
 **Fix.** Without a lag or overload, a false alarm also leaves a position with a draw wide. Doing so in a backlog too failed overload seed 10508. **Cost:** the later steps of such a height go to about 16 further members.
 A lag's outcome still ends the width of a height without reserves; no seed has shown that to be exploited.
 
-**Test.** `seed_with_a_false_alarm_before_false_notices_is_timely`.
+**Test.** That seed in the model build, which `check-mutations` runs.
+
+**Still open.** With the real cryptography, the seed has another schedule, in which that height takes 13.8 s: with this rule, without it, and with it in a backlog too. The slowest member draws backups for the certificate after 4.3 s.
+It then sends its receipt to the standing collectors alone for 7.8 s. Why was not traced further, and no fix was tried. `seed_with_a_false_alarm_before_false_notices_is_timely` is expected to fail.
 
 ## Collectors that fail in or just after a stall (open)
 
