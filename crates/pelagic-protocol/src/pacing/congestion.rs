@@ -11,7 +11,6 @@ use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::PeerId;
 
 use super::cached_delay::CachedDelay;
-use super::{ROUTE_CHANGE_DURATION, ROUTE_VARIATION_DIVISOR};
 
 /// The base is the minimum of one to two such periods, so that it follows a change of route.
 const BASE_PERIOD: Duration = Duration::from_secs(300);
@@ -29,9 +28,6 @@ const BYPASSING_PEER_COUNT: usize = 2;
 
 /// The driver samples another peer at least this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(125);
-
-/// Two samples of a queue are often nearly equal by chance.
-const MIN_STEADY_SAMPLE_COUNT: u32 = 3;
 
 /// The minimum over the current and the preceding period.
 pub(super) struct WindowedMinimum {
@@ -60,45 +56,16 @@ impl WindowedMinimum {
     }
 }
 
-/// Consecutive samples of one path that nearly equal the first.
-struct SteadyRun {
-    round_trip: Duration,
-    started_at: Duration,
-    sample_count: u32,
-}
-
 struct Path {
     base: WindowedMinimum,
     recent: WindowedMinimum,
     /// The part of the round trip above the base that is attributed to a longer route.
     route_delay: Duration,
-    run: SteadyRun,
     sampled_at: Duration,
     is_member: bool,
 }
 
-impl SteadyRun {
-    fn new(now: Duration, round_trip: Duration) -> Self {
-        Self { round_trip, started_at: now, sample_count: 1 }
-    }
-
-    fn record_sample(&mut self, now: Duration, round_trip: Duration, base: Duration) {
-        if round_trip.abs_diff(self.round_trip) <= (round_trip - base) / ROUTE_VARIATION_DIVISOR {
-            self.sample_count = self.sample_count.saturating_add(1);
-        } else {
-            *self = Self::new(now, round_trip);
-        }
-    }
-}
-
 impl Path {
-    /// Returns whether its delay is probably that of a longer route. Unlike a route, a queue varies, or exceeds `max_round_trip`.
-    fn has_steady_delay(&self, max_round_trip: Duration) -> bool {
-        self.run.round_trip <= max_round_trip
-            && self.run.sample_count >= MIN_STEADY_SAMPLE_COUNT
-            && self.sampled_at >= self.run.started_at + ROUTE_CHANGE_DURATION
-    }
-
     fn get_queueing_delay(&self) -> Duration {
         self.recent.get_minimum().saturating_sub(self.base.get_minimum() + self.route_delay)
     }
@@ -113,7 +80,6 @@ struct DelaySample {
 
 #[derive(Default)]
 pub(crate) struct CongestionSignal {
-    max_round_trip: Duration,
     paths: BTreeMap<PeerId, Path>,
     /// One per member, the newest probe first. In the order of arrival, peers that hold their answers and send them
     /// together would displace the others.
@@ -136,26 +102,19 @@ struct Cache {
 }
 
 impl CongestionSignal {
-    pub fn new(max_round_trip: Duration) -> Self {
-        Self { max_round_trip, ..Self::default() }
-    }
-
     pub fn record_round_trip(&mut self, now: Duration, peer: PeerId, round_trip: Duration) {
         self.cache = Cache::default();
         let Some(path) = self.paths.get_mut(&peer) else {
             // A first sample has no base to be compared with.
             let [base, recent] = [(); 2].map(|()| WindowedMinimum::new(now, round_trip));
-            let (run, is_member) = (SteadyRun::new(now, round_trip), self.is_member(&peer));
-            self.paths.insert(
-                peer,
-                Path { base, recent, route_delay: Duration::ZERO, run, sampled_at: now, is_member },
-            );
+            let is_member = self.is_member(&peer);
+            self.paths
+                .insert(peer, Path { base, recent, route_delay: Duration::ZERO, sampled_at: now, is_member });
             return;
         };
         path.sampled_at = now;
         path.base.record_sample(now, round_trip, BASE_PERIOD);
         path.recent.record_sample(now, round_trip, RECENT_PERIOD);
-        path.run.record_sample(now, round_trip, path.base.get_minimum());
         path.route_delay = path.route_delay.min(round_trip - path.base.get_minimum());
         if !path.is_member {
             return;
@@ -272,9 +231,8 @@ impl CongestionSignal {
                 && self.non_signers.binary_search(peer).is_err()
         });
         let mut delays = Vec::from_iter(paths.map(|(_, path)| {
-            // The queue of an older sample may have drained since, and a longer route is none.
-            let is_queue = path.sampled_at >= recent_since && !path.has_steady_delay(self.max_round_trip);
-            let limit = if is_queue { Duration::MAX } else { median };
+            // The queue of an older sample may have drained since.
+            let limit = if path.sampled_at >= recent_since { Duration::MAX } else { median };
             path.get_queueing_delay().min(limit) + path.base.get_minimum().saturating_sub(max_base)
         }));
         if delays.len() < peer_count { median } else { *delays.select_nth_unstable(peer_count - 1).1 }
@@ -349,24 +307,6 @@ mod tests {
         assert_eq!(measure_delay(2, &[380; 21]), 300);
         assert_eq!(measure_delay(8, &[]), 0, "the samples are old");
         assert_eq!(measure_delay(20, &[&[380][..], &[80; 39]].concat()), 300, "a third is absent");
-    }
-
-    #[test]
-    fn quorum_delay_omits_a_path_only_while_it_is_steady_and_within_max_round_trip() {
-        for (round_trips_ms, expected_ms) in [
-            ([180, 182, 180, 200], [100, 102, 0, 120]),
-            ([180, 200, 180, 200], [100, 120, 100, 120]),
-            ([280; 4], [200; 4]),
-        ] {
-            let (mut signal, mut now) = (CongestionSignal::new(Duration::from_millis(250)), Duration::ZERO);
-            record_batch(&mut signal, 0, &[80; 4]);
-            let delays_ms = round_trips_ms.map(|round_trip_ms| {
-                now += ROUTE_CHANGE_DURATION;
-                record_batch(&mut signal, now.as_millis() as u64, &[80, 80, 80, round_trip_ms]);
-                signal.compute_quorum_delay(now, 4, Duration::MAX).as_millis()
-            });
-            assert_eq!(delays_ms, expected_ms);
-        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelagic_simulator::overload::{measure_backlog, start_chain};
 use pelagic_simulator::{Geography, LATENCY_LIMIT, Parameters, Simulation};
 
-/// More than a sixteenth of any route, so that no path is steady (B1).
+/// More than a sixteenth of any route, so that no rule can take the changed delay for a constant one.
 const ROUTE_JITTER: Duration = Duration::from_millis(30);
 
 fn start_exact_quorum(parameters: Parameters) -> Simulation {
