@@ -24,3 +24,19 @@ After the epoch's end, region 2 was partitioned for 30 s, and then region 1 for 
 **The leavers.** My first guess, the partition, was wrong. With 520 heights for 400 members, 73% are witnesses, and the power cut erased the counts of a third of those. So `2 f + 1` tallies could not exist.
 A witness then refuses a seal without a report for half an epoch (G4), and a leaver keeps sending its tally (M6). The trace has the seal 130 s after the epoch's end, which is that timeout. The nine leavers without a tally retired after 8 s.
 A report needs about `5 n` heights.
+
+## The bugs' scripts
+
+They ran on loaded cores, before the rule for steady routes was undone.
+
+| scripts | result |
+| --- | --- |
+| 2 to 146 and 153 to 171, on f95246f5 | 233 of 246, unchanged. Two more passed once the run no longer allowed volatile storage, and seven with the operator's source address. 104 shows a fault of 0.2, and 105 a known issue. |
+| 128 to 146 and 153 to 171, three times on 888cfb8b | 77, 78 and 78 of 79. That of 133 expects `retired` up to a second too early, and passed three times with a wait. That of 161 had one harness error. |
+| 149 and 150, three times | 4 of 4 each |
+| 108 | It passes if its set-up is repeated. Its partition of two against two members stalls the handoff height in 19 of 66 set-ups, and in none of 21 on 0.4.0. Neither side has a quorum; the cause is untraced. |
+
+A second model judged these adaptations as strict, except that 133's wait would hide the bug if it took 20 s.
+
+**Bug 147** failed P6 in all 96 runs on idle cores, alternating between c6fc7c09 and 888cfb8b. The medians of the worst p99 were 22.1 and 18.4 s in the handoff, and 16.3 and 18.1 s with wiped disks.
+There, 6 of 18 runs of the latter delivered under 100 of 130 heights, against none. The rule for steady routes is a suspect, but the comparison was not repeated without it.

@@ -2,6 +2,13 @@
 
 The model build of f95246f5 with b8a24bb3 ran new seeds of four kinds: mixed, `--attack disk-losses`, `--attack overload` and `--resize`.
 
+| mixed, from 9000000 | `disk-losses`, from 9100000 | `overload`, from 9200000 | `--resize`, from 9300000 |
+| --- | --- | --- | --- |
+| 4 of 32,500 failed | 2 of 10,000 | 2 of 4,000 | 1 of 4,000 |
+
+That is half of the planned 100,000, since the search had only the cores that other tests left idle. It preceded e1e09ba9, which undid the rule for steady routes.
+Before it, c6fc7c09 failed 2 of 20,000 mixed seeds and 4 of 2,000 of `overload`; they have entries in [`bugs/`](../bugs), or are known issues.
+
 ## The failing seeds
 
 | seed | kind | failure | cause |

@@ -24,7 +24,7 @@ Each was written before its cluster started.
 17. **Why did 31 leavers of that run not retire within 60 s?** The same run, traced, with each leaver's state and the time of the seal.
 18. **Do the repair records and the last changes of timeouts keep the fault scenarios passing at 400, and do joiners that no longer abstain shorten a return?** Seven deployments. The four scenarios whose causes are unchanged do not run.
 19. **Do those changes affect the main job?** Two deployments, each alternating with 0.4.0.
-20. **Do the repair records cause the late heights of 133 wipes in a handoff?** Three deployments, each with the builds before and after them.
+20. **Do the repair records cause the late heights of 133 wipes in a handoff?** This was not run, for lack of time.
 
 ## Method
 
@@ -160,13 +160,13 @@ and the backlog ended after 28 s instead of 14. The wipes delayed heights by up 
 
 ### On 6b6c0996
 
-That has the repair records and the last changes of timeouts. Each scenario ran once.
+That has the repair records and the last changes of timeouts, including the rule for steady routes, which e1e09ba9 undid. Each scenario ran once.
 
 | result | scenarios, with the worst window's p99 in ms |
 | --- | --- |
 | passed | `bad-partials` 325, `baseline` 177, `below-quorum` 280, `cheating-dealers` 754, `collector-kills` 242, `complaint-storm` 401, `dishonest-handoff` 1,005, `disk-faults` 581, `forks` 688, `handoff-crash-points` 710, `handoff-kills` 457, `partitions` 390, `power-loss` 136, `relay-restarts` 808, `rolled-back-disks` 489, `targeted-pauses` 1,447, `wiped-disks` 695 |
 | failed P8 | `exact-quorum` 1,082, whose genesis took 89 s; `absence-and-disk-loss`, which also failed P6 with 3,073. They shared a host that lost 37 to 54% in each peak of the latter |
-| not run | `absent-members`, `false-accusers`, `turnover` and `oversized-chunks`, whose causes are unchanged |
+| not run | `absent-members`, `false-accusers`, `turnover` and `oversized-chunks`, whose causes are unchanged; `fork-backlog-burst`, which was started with too few members for the hosts |
 
 The last shares after 133 wipes took 19 and 28 s, and the first height after a restart of all 2.3 and 2.8 s. In the harsher scenario, the first heights after the outages took 7.3 and 10.3 s, and one window failed P6 with 2,334.
 The 133 wipes in a handoff failed P6 with 2,849, and their last share took 37 s.
