@@ -261,6 +261,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the reviewers' fixes: the switch, the answers and the relayer](reviews/0.5-second-fixes.md)
 - [Promise check of the fixes](reviews/0.5-promise-check.md)
 - [Promise check of 0.5](reviews/promise-check-0.5.md)
+- [Promise check of 0.5.0's final code](reviews/promise-check-0.5-final.md)
 - [Review of the changes to agreement](reviews/0.5-speed-agreement.md)
 - [Review of the speed changes to ceremonies, pacing, seals and downloads](reviews/0.5-speed-ceremonies.md)
 - [Review of the transport's and the runtime's speed changes](reviews/0.5-speed-transport.md)
