@@ -17,8 +17,8 @@ They had 4 to 29 members, 2,152,103 requests, 49,339 streams, 3,219 faults, 39,9
 | `eager` 221 | `P6-latency` (75 of 1,296, up to 7.1 s) | 50 ms rounds, exactly a quorum after a disk loss, 2.6 s of 10% packet loss, and 3 to 7% idle. The backlog lasted 14 s, and the lost share's repair did not end before the epoch did. |
 
 The last three fit [the known issues of saturated hosts](../../docs/known-issues.md#short-rounds-on-saturated-hosts), but had passed on c6fc7c09. So each ran once more on both commits simultaneously, under a still higher load. These runs are not counted above.
-`eager` 221 passed on both. `large` 101 failed on both: 47 of 111 heights were late on c6fc7c09, and 44 of 115 on 50eb720d. `large` 202 failed on 50eb720d (79 of 168), and had not ended on c6fc7c09 when this was written.
-On 50eb720d, they violated only checks with time limits, which were not traced singly. On c6fc7c09, one `/readyz` was also 200 between two reports of `no_quorum`; that is not traced either.
+`eager` 221 passed on both. `large` 101 failed on both: 47 of 111 heights were late on c6fc7c09, and 44 of 115 on 50eb720d. `large` 202 failed on both too: 133 of 218, and 79 of 168.
+On 50eb720d, they violated only checks with time limits, which were not traced singly. On c6fc7c09, `RL13-old-heights` failed too, and one `/readyz` was 200 between two reports of `no_quorum`; those are not traced either.
 **No `large` run of the final code has passed, and none had idle cores, so a regression of speed is not excluded.**
 
 **Upgrades: 20 of 20 runs passed.** They cover the stored data of five releases, five operator's procedures, six live switches from 0.4.0 under faults, two runs with clients of the other release, and two switches of 64 members in a ceremony.
